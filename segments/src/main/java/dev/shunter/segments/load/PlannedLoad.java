@@ -29,10 +29,13 @@ record PlannedLoad(
   /** Blocks until the segments are added, or throws. */
   void loadSegments() {
     try {
-      if (rangedLoad == null) {
-        table.getCopy().loadSegments(load);
-      } else {
+      if (rangedLoad != null) {
         rangedLoad.loadTable(load, tableRowCount);
+      } else if (candidates.getFirst().region().isWholeTable()
+          && tableRowCount > TableDemand.MAXIMUM_UNDIVIDED_ROW_COUNT) {
+        table.getCopy().loadLargeTable(load);
+      } else {
+        table.getCopy().loadSegments(load);
       }
     } finally {
       table.getCopy().discardUnlessHeld(load.segments());

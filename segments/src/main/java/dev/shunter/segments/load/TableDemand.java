@@ -46,8 +46,8 @@ final class TableDemand {
    */
   static final long LONG_LOAD_NANOS = Duration.ofMillis(300).toNanos();
 
-  /** A larger table is loaded as ranges, of which the first has about half as many rows. */
-  private static final int MAXIMUM_UNDIVIDED_ROW_COUNT = 1 << 19;
+  /** A larger table is loaded by several statements. A first range has about half as many rows. */
+  static final int MAXIMUM_UNDIVIDED_ROW_COUNT = 1 << 19;
 
   private static final int MAXIMUM_REGION_COUNT = 1 << 15;
 

@@ -2,6 +2,7 @@ package dev.shunter.segments.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
@@ -93,6 +94,19 @@ final class PartCopy extends TableCopy {
     }
     PartRows loadedRows = rows;
     updateLock.runExclusively(() -> addLoadedSegments(load, loadedRows));
+  }
+
+  @Override
+  public void loadLargeTable(SegmentLoad load) {
+    TableState.Parts listed = (TableState.Parts) readCurrentState();
+    Map<Object, Object> labels =
+        Maps.toMap(new PartGroupLoad(this, load).readParts(listed.parts()), part -> part);
+    PartRows rows =
+        labels.size() == listed.parts().size()
+            ? new PartRows(listed, labels, Map.of())
+            : readLatestParts(load, labels, null);
+    rows.chunks.forEach(Segment::setChunks);
+    updateLock.runExclusively(() -> addLoadedSegments(load, rows));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.shunter.segments.table;
 
-import com.google.common.base.Throwables;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.ChangeTracking;
 import dev.shunter.core.connector.SnapshotChangedException;
@@ -14,15 +13,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,10 +37,6 @@ public final class RangedLoad {
 
   /** A change can cost a range, if it moves a row into it without all its values. */
   private static final int MAXIMUM_LOSS_COUNT = 3;
-
-  /** On a virtual thread, each batch of rows would queue behind all runnable queries. */
-  private static final ThreadFactory THREADS =
-      Thread.ofPlatform().daemon().name("segment-load").factory();
 
   private record Outcome(RangeCutter.Cut cut, long rowCount, long nanos) {}
 
@@ -140,8 +128,7 @@ public final class RangedLoad {
     RangeCutter cutter = new RangeCutter(type, attemptRowCount, MAXIMUM_GROWTH * firstRowCount);
     Set<Region> runningRegions = new HashSet<>();
     int lossCount = 0;
-    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(THREADS)) {
-      CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
+    try (var threads = new LoadThreads<Outcome>()) {
       while (true) {
         int concurrency = copy.backend.getLoadConcurrency();
         while (runningRegions.size() < concurrency
@@ -153,12 +140,12 @@ public final class RangedLoad {
           }
           RangeCutter.Cut cut = cutter.cutRange(gap, concurrency);
           runningRegions.add(cut.region());
-          var _ = outcomes.submit(() -> loadCut(cut, load, tableRowCount));
+          threads.startTask(() -> loadCut(cut, load, tableRowCount));
         }
         if (runningRegions.isEmpty()) {
           return;
         }
-        Outcome outcome = takeOutcome(outcomes);
+        Outcome outcome = threads.takeResult();
         runningRegions.remove(outcome.cut.region());
         cutter.recordRange(outcome.cut, outcome.rowCount, outcome.nanos);
         if (ranges.values().removeIf(Segment::isDropped) && ++lossCount > MAXIMUM_LOSS_COUNT) {
@@ -173,17 +160,6 @@ public final class RangedLoad {
     long startNanos = System.nanoTime();
     long rowCount = loadRange(cut.region(), load, tableRowCount).getRowCount();
     return new Outcome(cut, rowCount, System.nanoTime() - startNanos);
-  }
-
-  private static Outcome takeOutcome(CompletionService<Outcome> outcomes) {
-    try {
-      return outcomes.take().get();
-    } catch (ExecutionException failure) {
-      Throwables.throwIfUnchecked(Objects.requireNonNull(failure.getCause()));
-      throw new IllegalStateException(failure);
-    } catch (InterruptedException interruption) {
-      throw new IllegalStateException("the thread of a load was interrupted", interruption);
-    }
   }
 
   private Segment loadRange(Region region, SegmentLoad load, double tableRowCount) {

@@ -18,6 +18,10 @@ public record SegmentLoad(
     return new SegmentLoad(newSegments, byteLimit, deadlineNanos, progress);
   }
 
+  SegmentLoad withByteLimit(long newByteLimit) {
+    return new SegmentLoad(segments, newByteLimit, deadlineNanos, progress);
+  }
+
   boolean hasWholeTable() {
     return segments.stream().anyMatch(segment -> segment.getRegion().isWholeTable());
   }

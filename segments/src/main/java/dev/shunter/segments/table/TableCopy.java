@@ -120,6 +120,11 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
     return Map.of();
   }
 
+  /** As {@link #loadSegments}, for a whole table that is worth several statements. */
+  public void loadLargeTable(SegmentLoad load) {
+    loadSegments(load);
+  }
+
   /** Records that a query has sent a statement, since the table's barrier takes longer. */
   public void recordAvoidedBarrier() {}
 

@@ -11,14 +11,31 @@ import java.util.List;
  * @param columns the table columns that it read; never modified
  * @param nanos the backend time that a hit would have saved
  * @param tableRowCount the model's estimate, or NaN
+ * @param weight the number of misses whose time {@code nanos} sums; 0 if that is only an estimate
  */
 public record Miss(
     TableCopy copy,
     List<Constraint> constraints,
     BitSet columns,
     long nanos,
-    double tableRowCount) {
-  Miss multiplyNanos(double factor) {
-    return new Miss(copy, constraints, columns, (long) (factor * nanos), tableRowCount);
+    double tableRowCount,
+    double weight) {
+  /** Creates one measured miss. */
+  public Miss(
+      TableCopy copy,
+      List<Constraint> constraints,
+      BitSet columns,
+      long nanos,
+      double tableRowCount) {
+    this(copy, constraints, columns, nanos, tableRowCount, 1);
+  }
+
+  boolean isMeasured() {
+    return weight > 0;
+  }
+
+  Miss multiplyWeight(double factor) {
+    return new Miss(
+        copy, constraints, columns, (long) (factor * nanos), tableRowCount, factor * weight);
   }
 }

@@ -30,7 +30,7 @@ final class MissQueue {
         .forEach(
             (source, sample) ->
                 sample
-                    .mapSample(Miss::multiplyNanos)
+                    .mapSample(Miss::multiplyWeight)
                     .forEach(miss -> sink.accept(source.backend, miss)));
   }
 

@@ -7,6 +7,7 @@ import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.CopyRefresh;
 import dev.shunter.segments.table.TableCopy;
+import dev.shunter.segments.table.TableSize;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -188,6 +189,11 @@ public final class SegmentStore {
       // On a virtual thread, each batch of rows would queue behind all runnable queries.
       Thread.ofPlatform().daemon().name("segment-load").start(() -> runLoad(load));
     }
+    for (TableDemand table : planner.listTables()) {
+      if (table.takeSizeRequest()) {
+        Thread.startVirtualThread(() -> measureTable(table));
+      }
+    }
     sendClaims(inventory, !loads.isEmpty());
     storage.setIndexByteBudget(
         storage.getByteLimit() - inventory.getByteCount() - storage.getReplicatedByteCount());
@@ -226,6 +232,15 @@ public final class SegmentStore {
               () ->
                   tables.forEach(
                       each -> CopyRefresh.refreshCopy(each.getBackend(), each.getCopy())));
+    }
+  }
+
+  private void measureTable(TableDemand table) {
+    try {
+      double rowCount = TableSize.readRowCount(table.getCopy());
+      events.add(() -> table.setTableRowCount(rowCount));
+    } catch (SqlException failure) {
+      LOGGER.debug("Could not read the size of {}", table.getCopy().getTable(), failure);
     }
   }
 

@@ -27,6 +27,9 @@ final class TableDemand {
 
   private static final double MINIMUM_MISS_COUNT = 4;
 
+  /** A miss without a measured duration is reported again if its statement completes. */
+  private static final double ESTIMATED_MISS_COUNT = 0.25;
+
   /** A table is observed for this multiple of a load's duration, unless it misses often. */
   private static final int OBSERVATION_RATIO = 3;
 
@@ -66,6 +69,8 @@ final class TableDemand {
   /** Even a segment without rows took a statement. */
   private static final long MINIMUM_ADOPTED_BENEFIT_NANOS = Duration.ofMillis(1).toNanos();
 
+  private static final long SIZE_REQUEST_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
   private static final class Demand {
     double nanos;
     double missCount;
@@ -77,7 +82,7 @@ final class TableDemand {
   private final BackendCopies backend;
   private final TableCopy copy;
   private final int targetRowCount;
-  private final ScanCosts scanCosts;
+  private final MissCosts missCosts;
   private final ResetPause resetPause = new ResetPause();
   private final double[] columnNanos;
   private final Map<Region, Demand> demands = new HashMap<>();
@@ -90,6 +95,8 @@ final class TableDemand {
   private @Nullable RangedLoad rangedLoad;
 
   private long observationStartNanos = System.nanoTime();
+  private long nextSizeRequestNanos = System.nanoTime();
+  private boolean needsSize;
   private long freeByteCount;
   private long scannedRangeByteLimit;
   private double totalNanos;
@@ -102,7 +109,7 @@ final class TableDemand {
     this.copy = copy;
     this.targetRowCount = targetRowCount;
     columnNanos = new double[copy.getTable().columns().size()];
-    scanCosts = new ScanCosts(copy);
+    missCosts = new MissCosts(copy);
   }
 
   BackendCopies getBackend() {
@@ -121,6 +128,23 @@ final class TableDemand {
     return tableRowCount;
   }
 
+  /** Ignores NaN. */
+  void setTableRowCount(double rowCount) {
+    tableRowCount = Double.isNaN(rowCount) ? tableRowCount : rowCount;
+  }
+
+  /**
+   * Returns true, at most once in a while, if only its unknown size keeps the table from loading.
+   */
+  boolean takeSizeRequest() {
+    boolean isDue = needsSize && System.nanoTime() - nextSizeRequestNanos >= 0;
+    needsSize = false;
+    if (isDue) {
+      nextSizeRequestNanos = System.nanoTime() + SIZE_REQUEST_INTERVAL_NANOS;
+    }
+    return isDue;
+  }
+
   /**
    * @param newFreeByteCount what the table could take without displacing another
    * @param newScannedRangeByteLimit the size to which a range may grow if its load scans the table
@@ -136,7 +160,7 @@ final class TableDemand {
   }
 
   void recordMiss(Miss miss) {
-    tableRowCount = miss.tableRowCount();
+    setTableRowCount(miss.tableRowCount());
     totalNanos += miss.nanos();
     missCount++;
     resetPause.recordMiss(miss.nanos());
@@ -146,8 +170,9 @@ final class TableDemand {
         || copy.getSegmentMap().findCover(miss.constraints(), miss.columns()) != null) {
       return;
     }
-    addDemand(Region.WHOLE_TABLE, miss.nanos());
-    scanCosts.recordMiss(miss);
+    double count = miss.isMeasured() ? 1 : ESTIMATED_MISS_COUNT;
+    addDemand(Region.WHOLE_TABLE, miss.nanos(), count);
+    missCosts.recordMiss(miss);
     for (Constraint constraint : miss.constraints()) {
       int columnIndex = constraint.columnIndex();
       List<Region> regions =
@@ -157,7 +182,7 @@ final class TableDemand {
               getType(columnIndex),
               miss.columns(),
               getEstimator(columnIndex).getShift());
-      regions.forEach(region -> addDemand(region, (double) miss.nanos() / regions.size()));
+      regions.forEach(region -> addDemand(region, (double) miss.nanos() / regions.size(), count));
     }
   }
 
@@ -175,7 +200,7 @@ final class TableDemand {
   /** Multiplies all recorded demand and benefit by {@code factor}. */
   void decayDemand(double factor) {
     totalNanos *= factor;
-    scanCosts.decayMisses(factor);
+    missCosts.decayMisses(factor);
     estimators.values().forEach(estimator -> estimator.decayFailures(factor));
     Arrays.setAll(columnNanos, index -> factor * columnNanos[index]);
     for (Demand demand : demands.values()) {
@@ -188,6 +213,7 @@ final class TableDemand {
         .removeIf(region -> !region.isWholeTable() && !demands.containsKey(region));
     for (Segment segment : copy.getSegmentMap().getSegments()) {
       segment.addBenefit((long) ((factor - 1) * segment.getBenefitNanos()));
+      priceHits(segment);
     }
   }
 
@@ -225,7 +251,7 @@ final class TableDemand {
     }
     if (Double.isNaN(demand.sampledShare) && demand.missCount >= MINIMUM_MISS_COUNT) {
       demand.sampledShare =
-          RegionSampler.sampleShare(copy, region, scanCosts.hasAccessPath(region.columnIndex()));
+          RegionSampler.sampleShare(copy, region, missCosts.hasAccessPath(region.columnIndex()));
     }
     double rowCount = estimateRowCount(region, bytesPerRow);
     if (demand.sampledShare * tableRowCount > rowCount && !knownByteCounts.containsKey(region)) {
@@ -245,8 +271,11 @@ final class TableDemand {
         region.isWholeTable() && demand.missCount >= SUSTAINED_MISS_COUNT && hasAmpleSpace();
     int paybackRatio = isLasting ? AMPLE_PAYBACK_RATIO : Segment.PAYBACK_RATIO;
     // A scan costs as much for a region of no rows, so it must pay sooner.
-    if (paybackRatio * (demand.nanos - scanNanos) <= loadNanos
-        || (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT)) {
+    if (paybackRatio * (demand.nanos - scanNanos) <= loadNanos) {
+      return null;
+    }
+    if (Double.isNaN(tableRowCount) && byteCount > MAXIMUM_UNMEASURED_BYTE_COUNT) {
+      needsSize = true;
       return null;
     }
     List<Segment> replaced = copy.getSegmentMap().findConflicting(region);
@@ -257,7 +286,9 @@ final class TableDemand {
     long observationNanos =
         missCount < OBSERVED_MISS_COUNT
             ? OBSERVATION_RATIO * loadNanos
-            : Math.min(LONGEST_OBSERVATION_NANOS, loadNanos / 2);
+            // Once the misses have cost the load, a second one for a rare column is the lesser
+            // risk.
+            : demand.nanos > loadNanos ? 0 : Math.min(LONGEST_OBSERVATION_NANOS, loadNanos / 2);
     return new Candidate(
         this,
         region,
@@ -318,6 +349,7 @@ final class TableDemand {
             load == null ? selectColumns(candidate) : load.getColumns(),
             storage);
     segment.addBenefit((long) candidate.benefitNanos());
+    priceHits(segment);
     return segment;
   }
 
@@ -400,7 +432,7 @@ final class TableDemand {
       // Ranges will take over most of a whole table's benefit, so it must earn its demand anew.
       if (!segment.getRegion().isWholeTable()
           && segment.getBenefitNanos() > copy.getStatementDuration().getNanos()) {
-        addDemand(segment.getRegion(), segment.getBenefitNanos());
+        addDemand(segment.getRegion(), segment.getBenefitNanos(), 1);
       }
     }
     copy.dropSegments(segments, DropCause.EVICTION);
@@ -413,8 +445,13 @@ final class TableDemand {
     }
   }
 
+  private void priceHits(Segment segment) {
+    segment.setNanosPerHit(
+        missCosts.estimateMissNanos(segment.getRegion().columnIndex(), tableRowCount));
+  }
+
   private long estimateScanNanos(int columnIndex) {
-    return scanCosts.estimateScanNanos(columnIndex, tableRowCount, getFixedLoadNanos(columnIndex));
+    return missCosts.estimateScanNanos(columnIndex, tableRowCount, getFixedLoadNanos(columnIndex));
   }
 
   /**
@@ -471,11 +508,11 @@ final class TableDemand {
     return tableRowCount < rowCount ? tableRowCount : rowCount;
   }
 
-  private void addDemand(Region region, double nanos) {
+  private void addDemand(Region region, double nanos, double count) {
     if (demands.size() < MAXIMUM_REGION_COUNT || demands.containsKey(region)) {
       Demand demand = demands.computeIfAbsent(region, _ -> new Demand());
       demand.nanos += nanos;
-      demand.missCount++;
+      demand.missCount += count;
     }
   }
 

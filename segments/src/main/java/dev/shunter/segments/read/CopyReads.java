@@ -151,15 +151,19 @@ public final class CopyReads {
   }
 
   /**
-   * Reports a miss before its statement waits for a slot, if earlier statements have shown its
-   * cost. An overloaded backend would otherwise delay the demand that relieves it, or lose it to
-   * timeouts.
+   * Reports a miss before its statement waits for a slot. An overloaded backend would otherwise
+   * delay the demand that relieves it, or lose it to timeouts and refusals.
    *
-   * @return {@code missedRead} if {@link #recordStatement} must report it, and otherwise null
+   * @return {@code missedRead} if its cost was only an estimate, so that {@link #recordStatement}
+   *     must report it again; otherwise null
    */
   public @Nullable FragmentRead reportMissEarly(@Nullable FragmentRead missedRead) {
-    long nanos = missedRead == null ? 0 : missedRead.getFragment().getRecentStatementNanos();
-    if (missedRead == null || nanos == 0) {
+    if (missedRead == null) {
+      return null;
+    }
+    long nanos = missedRead.getFragment().getRecentStatementNanos();
+    if (nanos == 0) {
+      missedRead.recordMisses(replica.getDemand(), 0, readOptions.tableSizes());
       return missedRead;
     }
     reportMiss(missedRead, nanos);

@@ -170,7 +170,8 @@ public final class FragmentRead {
                         getScan(index).getColumns(),
                         getStatementNanos() / unresolvedLeaves.cardinality(),
                         nanos,
-                        tableSizes.applyAsDouble(getScan(index).getTable()))));
+                        tableSizes.applyAsDouble(getScan(index).getTable()),
+                        1)));
   }
 
   private void resolveScans() {

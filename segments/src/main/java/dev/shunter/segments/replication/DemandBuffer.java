@@ -5,9 +5,10 @@ import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.load.Reservoir;
 import dev.shunter.segments.table.SegmentHeader;
+import dev.shunter.segments.table.SegmentHits;
 import dev.shunter.segments.table.TaskScheduler;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,7 +24,7 @@ public final class DemandBuffer {
 
   private static final class TableUse {
     final Reservoir<ReplicaMessage.MissedScan> misses = new Reservoir<>(MAXIMUM_MISS_COUNT);
-    final Long2LongOpenHashMap savedNanosBySegmentId = new Long2LongOpenHashMap();
+    final Map<Long, SegmentHits> hitsBySegmentId = new HashMap<>();
     boolean isBarrierAvoided;
   }
 
@@ -41,8 +42,10 @@ public final class DemandBuffer {
   /** Credits the segments of {@code read} with the backend time that it has saved. */
   public synchronized void recordHit(ReadRecord read, long savedNanos) {
     TableUse use = getUse(read.getTable());
+    int segmentCount = read.getSegments().size();
+    SegmentHits hits = new SegmentHits(savedNanos / segmentCount, 1.0 / segmentCount);
     for (SegmentHeader segment : read.getSegments()) {
-      use.savedNanosBySegmentId.addTo(segment.id(), savedNanos / read.getSegments().size());
+      use.hitsBySegmentId.merge(segment.id(), hits, SegmentHits::addHits);
     }
   }
 
@@ -69,7 +72,7 @@ public final class DemandBuffer {
                     new ReplicaMessage.Demand(
                         table,
                         use.misses.mapSample(DemandBuffer::condenseMiss),
-                        use.savedNanosBySegmentId,
+                        use.hitsBySegmentId,
                         use.isBarrierAvoided)));
   }
 
@@ -80,7 +83,8 @@ public final class DemandBuffer {
         miss.columns(),
         (long) (weight * miss.savedNanos()),
         miss.statementNanos(),
-        miss.tableRowCount());
+        miss.tableRowCount(),
+        weight * miss.weight());
   }
 
   /** Returns a constraint of bounded size that selects at least the same rows. */

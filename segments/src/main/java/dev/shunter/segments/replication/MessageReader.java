@@ -10,6 +10,7 @@ import dev.shunter.segments.chunk.VisibleRows;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.RowImages;
 import dev.shunter.segments.table.SegmentHeader;
+import dev.shunter.segments.table.SegmentHits;
 import dev.shunter.segments.table.TableVersion;
 import dev.shunter.segments.table.VersionName;
 import java.io.DataInput;
@@ -57,7 +58,7 @@ public final class MessageReader {
           new ReplicaMessage.Demand(
               values.readTable(input),
               readList(this::readMiss),
-              readMap(input::readLong, input::readLong),
+              readMap(input::readLong, () -> new SegmentHits(input.readLong(), input.readDouble())),
               input.readBoolean());
       default -> throw createTagError(tag, "a replica's message");
     };
@@ -148,6 +149,7 @@ public final class MessageReader {
         readBits(),
         input.readLong(),
         input.readLong(),
+        input.readDouble(),
         input.readDouble());
   }
 

@@ -9,6 +9,7 @@ import dev.shunter.segments.chunk.KeyRanges;
 import dev.shunter.segments.chunk.VisibleRows;
 import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.SegmentHeader;
+import dev.shunter.segments.table.SegmentHits;
 import dev.shunter.segments.table.VersionName;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -54,7 +55,7 @@ public final class MessageWriter {
         writeTag(MessageTag.DEMAND);
         values.writeTable(demand.table(), output);
         writeAll(demand.misses(), this::writeMiss);
-        writeMap(demand.savedNanosBySegmentId(), output::writeLong, output::writeLong);
+        writeMap(demand.hitsBySegmentId(), output::writeLong, this::writeHits);
         output.writeBoolean(demand.isBarrierAvoided());
       }
     }
@@ -181,6 +182,12 @@ public final class MessageWriter {
     output.writeLong(miss.savedNanos());
     output.writeLong(miss.statementNanos());
     output.writeDouble(miss.tableRowCount());
+    output.writeDouble(miss.weight());
+  }
+
+  private void writeHits(SegmentHits hits) throws IOException {
+    output.writeLong(hits.savedNanos());
+    output.writeDouble(hits.count());
   }
 
   private void writeConstraint(Constraint constraint) throws IOException {

@@ -157,18 +157,26 @@ public final class Publisher {
     if (!(copies.findCopy(demand.table()) instanceof TableCopy copy)) {
       return;
     }
-    copy.recordHits(demand.savedNanosBySegmentId());
+    copy.recordHits(demand.hitsBySegmentId());
     if (demand.isBarrierAvoided()) {
       copy.recordAvoidedBarrier();
     }
     for (ReplicaMessage.MissedScan miss : demand.misses()) {
-      copy.getStatementDuration().addSample(miss.statementNanos());
+      boolean isMeasured = miss.statementNanos() > 0;
+      if (isMeasured) {
+        copy.getStatementDuration().addSample(miss.statementNanos());
+      }
       // A load that has ended since the miss must not be repeated.
       if (!(copy.findVersion() instanceof TableVersion version
           && version.readRows(miss.constraints(), miss.columns()) != null)) {
         missSink.accept(
             new Miss(
-                copy, miss.constraints(), miss.columns(), miss.savedNanos(), miss.tableRowCount()));
+                copy,
+                miss.constraints(),
+                miss.columns(),
+                miss.savedNanos(),
+                miss.tableRowCount(),
+                isMeasured ? miss.weight() : 0));
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.shunter.segments.replication;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.table.SegmentHits;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ public sealed interface ReplicaMessage {
   record Demand(
       Table table,
       List<MissedScan> misses,
-      Map<Long, Long> savedNanosBySegmentId,
+      Map<Long, SegmentHits> hitsBySegmentId,
       boolean isBarrierAvoided)
       implements ReplicaMessage {}
 
@@ -41,7 +42,8 @@ public sealed interface ReplicaMessage {
    * A scan that no segments covered.
    *
    * @param savedNanos its share of the backend time that a hit would have saved
-   * @param statementNanos the duration of its fragment's statement
+   * @param statementNanos the duration of its fragment's statement; 0 if none has completed
+   * @param weight the number of misses whose time {@code savedNanos} sums
    * @param tableRowCount the model's estimate, or NaN
    */
   record MissedScan(
@@ -49,5 +51,6 @@ public sealed interface ReplicaMessage {
       BitSet columns,
       long savedNanos,
       long statementNanos,
-      double tableRowCount) {}
+      double tableRowCount,
+      double weight) {}
 }

@@ -52,7 +52,7 @@ record KeyBounds(long minimum, long maximum) {
     return values.getCount() == 0 ? null : new KeyBounds(values.getMin(), values.getMax());
   }
 
-  private static void addValues(Batch batch, LongSummaryStatistics values) {
+  static void addValues(Batch batch, LongSummaryStatistics values) {
     synchronized (values) {
       for (Vector vector : batch.columns()) {
         for (int row = 0; row < batch.rowCount(); row++) {

@@ -42,7 +42,15 @@ record LoadStatement(
   /** Runs the statement in a slot, and returns what {@code finisher} reads from its session. */
   <S extends BackendSession, T> T runStatement(
       Function<SessionOptions, S> opener, BatchSink sink, Function<S, T> finisher) {
-    PreparedFragment prepared = prepareFragment();
+    return runStatement(prepareFragment(), opener, sink, finisher);
+  }
+
+  /** Runs {@code prepared} in place of the fragment. */
+  <S extends BackendSession, T> T runStatement(
+      PreparedFragment prepared,
+      Function<SessionOptions, S> opener,
+      BatchSink sink,
+      Function<S, T> finisher) {
     return copy.backend.runLoad(
         computeSlotDeadlineNanos(),
         () -> {

@@ -20,6 +20,7 @@ public final class Segment implements SegmentShape {
   private final AtomicLong benefitNanos = new AtomicLong();
   private volatile ChunkList chunks = ChunkList.EMPTY;
   private volatile boolean isDropped;
+  private volatile long nanosPerHit;
 
   /** Creates a segment whose files stay on the heap. */
   public Segment(Region region, BitSet columns) {
@@ -69,6 +70,18 @@ public final class Segment implements SegmentShape {
 
   public void addBenefit(long nanos) {
     benefitNanos.addAndGet(nanos);
+  }
+
+  /** Sets the mean time of the misses that the segment prevents. */
+  public void setNanosPerHit(long nanos) {
+    nanosPerHit = nanos;
+  }
+
+  /** Adds the time that {@code hits} have saved, and returns it. */
+  long creditHits(SegmentHits hits) {
+    long nanos = Math.max(hits.savedNanos(), (long) (hits.count() * nanosPerHit));
+    addBenefit(nanos);
+    return nanos;
   }
 
   void chargeUpkeep(long nanos) {

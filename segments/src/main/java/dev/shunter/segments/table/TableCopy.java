@@ -196,10 +196,11 @@ public abstract sealed class TableCopy permits FeedCopy, PartCopy, VersionCopy {
   }
 
   /** Credits segments with the backend time that they have saved. */
-  public void recordHits(Map<Long, Long> savedNanosBySegmentId) {
-    savedNanosBySegmentId.values().forEach(savedNanos::add);
+  public void recordHits(Map<Long, SegmentHits> hitsBySegmentId) {
     for (Segment segment : segments.getSegments()) {
-      segment.addBenefit(savedNanosBySegmentId.getOrDefault(segment.getHeader().id(), 0L));
+      if (hitsBySegmentId.get(segment.getHeader().id()) instanceof SegmentHits hits) {
+        savedNanos.add(segment.creditHits(hits));
+      }
     }
   }
 

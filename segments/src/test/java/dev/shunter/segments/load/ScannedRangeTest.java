@@ -1,18 +1,24 @@
 package dev.shunter.segments.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
 import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.MemoryFeed;
+import dev.shunter.segments.table.Segment;
+import dev.shunter.segments.table.SegmentHits;
+import dev.shunter.segments.table.SegmentLoad;
 import dev.shunter.segments.table.TableCopy;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +88,37 @@ final class ScannedRangeTest {
 
     assertThat(demand.computeRangeRowCount(0)).isEqualTo(2048);
     assertThat(4096L << estimator.getShift()).isBetween(250_000L, 1_000_000L);
+  }
+
+  @Test
+  void creditsAHitWithTheMissesThatItPrevents() {
+    recordMisses(20, SHORT, 0);
+    recordMisses(20, SCAN, 2);
+    Segment segment =
+        demand.createSegment(listCandidates(2).getFirst(), null, FileStorage.IN_MEMORY);
+    copy.loadSegments(
+        new SegmentLoad(List.of(segment), BUDGET, System.nanoTime() + 100 * SCAN.toNanos()));
+    IntStream.range(0, 2000).forEach(_ -> demand.decayDemand(0.5));
+
+    copy.recordHits(Map.of(segment.getHeader().id(), new SegmentHits(3 * SHORT.toNanos(), 3)));
+
+    assertThat(segment.getBenefitNanos()).isCloseTo(3 * SCAN.toNanos(), withinPercentage(1));
+  }
+
+  @Test
+  void asksForTheSizeOfATableWhoseStatementsNeverComplete() {
+    TableDemand wide = new TableDemand(backend, copy, 1 << 20);
+    wide.setByteLimits(100 * BUDGET, BUDGET);
+    for (int count = 0; count < 100; count++) {
+      wide.recordMiss(
+          new Miss(copy, List.of(), BitSet.valueOf(new long[] {7}), SCAN.toNanos(), Double.NaN, 0));
+    }
+    assertThat(wide.listCandidates()).isEmpty();
+    assertThat(wide.takeSizeRequest()).isTrue();
+
+    wide.setTableRowCount(ROW_COUNT);
+
+    assertThat(wide.listCandidates()).singleElement().returns(true, Candidate::isObserved);
   }
 
   private List<Candidate> listCandidates(int columnIndex) {

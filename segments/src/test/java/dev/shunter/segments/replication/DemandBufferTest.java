@@ -67,7 +67,7 @@ final class DemandBufferTest {
                     buffer.recordMiss(
                         TABLE,
                         new ReplicaMessage.MissedScan(
-                            List.of(new Constraint(0, keys)), new BitSet(), 1000, 1000, 1e6))));
+                            List.of(new Constraint(0, keys)), new BitSet(), 1000, 1000, 1e6, 1))));
     assertThat(messages).hasSize(1);
     return ((ReplicaMessage.Demand) messages.getFirst()).misses();
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -94,26 +95,40 @@ final class PartHistory {
   /**
    * Lists the commands that may have changed the rows of {@code sources} on their way into {@code
    * stored}. Returns null unless it has no other rows, and lacks none for another reason.
+   *
+   * @param causeSink gets the cause of a null result
    */
-  @Nullable List<String> findCommands(StoredPart stored, List<StoredPart> sources) {
+  @Nullable List<String> findCommands(
+      StoredPart stored, List<StoredPart> sources, Consumer<String> causeSink) {
     Part part = stored.part();
     List<Part> parents = new ArrayList<>();
     for (StoredPart source : sources) {
       if (!(findParent(source, part) instanceof Part parent)) {
+        causeSink.accept("system.parts no longer lists its source " + source.part().name());
         return null;
       }
       parents.add(parent);
     }
     boolean isMerged = parents.size() > 1 || !parents.getFirst().hasSameLevel(part);
     if (isMerged && (Part.countRows(parents) != part.rowCount() || hasOtherInput(part, parents))) {
+      causeSink.accept("its merge has other rows than the held parts");
       return null;
     }
     long heldNumber = parents.stream().mapToLong(Part::getLastNumber).min().orElseThrow();
     if (part.mutation() <= heldNumber) {
-      return isMerged ? List.of() : null;
+      if (!isMerged) {
+        causeSink.accept("its files have changed without a mutation");
+        return null;
+      }
+      return List.of();
     }
     if (!commandsByNumber.containsKey(part.mutation())
         || !explainedNumbers.encloses(Range.closedOpen(heldNumber + 1, part.mutation()))) {
+      causeSink.accept(
+          "system.parts and system.mutations explain only the numbers %s since %d"
+              .formatted(
+                  explainedNumbers.subRangeSet(Range.openClosed(heldNumber, part.mutation())),
+                  heldNumber));
       return null;
     }
     return commandsByNumber.subMap(heldNumber, false, part.mutation(), true).values().stream()

@@ -34,26 +34,12 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
   /** Implements {@link CopySource#findRewrites}. */
   public PartRewrites findRewrites(Set<?> heldParts, Set<?> newParts) {
     List<StoredPart> held = heldParts.stream().map(StoredPart.class::cast).toList();
-    PartRewrites rewrites = proveRewrites(held, newParts);
-    for (Object stored : newParts) {
-      Part part = ((StoredPart) stored).part();
-      if (part.rowCount() >= LOGGED_ROW_COUNT && !rewrites.sourcesByPart().containsKey(stored)) {
-        LOGGER.info(
-            "Loading all {} rows of part {} of {}, since they cannot be derived from the held parts {}",
-            part.rowCount(),
-            part.name(),
-            table,
-            held.stream().map(StoredPart::part).filter(part::overlaps).map(Part::name).toList());
-      }
-    }
-    return rewrites;
-  }
-
-  private PartRewrites proveRewrites(List<StoredPart> held, Set<?> newParts) {
     Map<StoredPart, List<StoredPart>> sourcesByPart = new HashMap<>();
     for (Object part : newParts) {
       if (findSources((StoredPart) part, held) instanceof List<StoredPart> sources) {
         sourcesByPart.put((StoredPart) part, sources);
+      } else {
+        logReload((StoredPart) part, "it has blocks that no held part has");
       }
     }
     if (sourcesByPart.isEmpty() || !tracked.isPlain()) {
@@ -96,7 +82,8 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
     Set<String> assignedNames = new HashSet<>();
     sourcesByPart.forEach(
         (part, sources) -> {
-          if (history.findCommands(part, sources) instanceof List<String> texts) {
+          if (history.findCommands(part, sources, cause -> logReload(part, cause))
+              instanceof List<String> texts) {
             textsByPart.put(part, texts);
             texts.forEach(text -> commands.computeIfAbsent(text, MutationCommand::parseCommand));
           }
@@ -107,7 +94,17 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
     commands.forEach(
         (text, command) ->
             rangesByText.compute(text, (_, _) -> bounds.findRanges(command.predicate())));
-    textsByPart.values().removeIf(texts -> !rangesByText.keySet().containsAll(texts));
+    textsByPart
+        .entrySet()
+        .removeIf(
+            entry -> {
+              boolean isUnbounded = !rangesByText.keySet().containsAll(entry.getValue());
+              if (isUnbounded) {
+                logReload(
+                    entry.getKey(), "a mutation's condition bounds no integer or date column");
+              }
+              return isUnbounded;
+            });
     Set<KeyRange> ranges = new LinkedHashSet<>();
     Map<Object, List<?>> provenSources = new HashMap<>();
     textsByPart.forEach(
@@ -118,6 +115,14 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
     return ranges.size() > MAXIMUM_RANGE_COUNT
         ? PartRewrites.NONE
         : new PartRewrites(provenSources, List.copyOf(ranges), findSortColumn(bounds));
+  }
+
+  private void logReload(StoredPart stored, String cause) {
+    Part part = stored.part();
+    if (part.rowCount() >= LOGGED_ROW_COUNT) {
+      LOGGER.info(
+          "Loading all {} rows of part {} of {}: {}", part.rowCount(), part.name(), table, cause);
+    }
   }
 
   private @Nullable Integer findSortColumn(PredicateBounds bounds) {

@@ -4,6 +4,7 @@ import static dev.shunter.systemtest.support.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import dev.shunter.connector.clickhouse.copy.StoredPart;
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.TableState;
@@ -19,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +187,47 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
                   .sourcesByPart())
           .isEmpty();
       assertThat(copied.readRowsFromCopies("SELECT sum(v) FROM t")).containsExactly("11");
+    }
+  }
+
+  /** A barrier can list the mutated small part beside the large one that is still being mutated. */
+  @Test
+  void keepsALargePartThatIsMutatedAfterTheSmallOnes() throws Exception {
+    createDatabase(
+        """
+        CREATE TABLE @.t (k Int32, v Int32) PARTITION BY k < 0 ORDER BY k
+        SETTINGS old_parts_lifetime = 0, cleanup_delay_period = 1, max_cleanup_delay_period = 1, cleanup_delay_period_random_add = 0
+        """,
+        "INSERT INTO @.t SELECT number, 0 FROM numbers(50000)",
+        "INSERT INTO @.t VALUES (-1, 0)",
+        "INSERT INTO @.t VALUES (-2, 0)",
+        "INSERT INTO @.t VALUES (-3, 0)",
+        "OPTIMIZE TABLE @.t PARTITION 1 FINAL");
+    waitUntil(
+        "ClickHouse has removed the merged parts",
+        Duration.ofMinutes(2),
+        () ->
+            executeStatement("SELECT count() FROM system.parts WHERE database = '@'")
+                .strip()
+                .equals("2"));
+    executeStatement("ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 480");
+    try (ConnectorHarness copied = createHarness(Map.of())) {
+      Predicate<Object> isLarge = part -> ((StoredPart) part).part().rowCount() == 50_000;
+      Set<?> oldParts = readParts(copied);
+      executeStatement("ALTER TABLE @.t UPDATE v = 1 WHERE k = 5 SETTINGS mutations_sync = 1");
+      Set<?> newParts = readParts(copied);
+      Set<?> smallParts = Sets.filter(newParts, isLarge.negate()::test);
+      Set<?> largeParts = Sets.filter(newParts, isLarge::test);
+      CopySource source = copied.getConnector().findCopySource();
+      Table table = copied.getTable("t");
+      source.findRewrites(table, oldParts, smallParts, computeDeadlineNanos());
+
+      Set<?> heldParts = Sets.union(Sets.filter(oldParts, isLarge::test), smallParts);
+      assertThat(
+              source
+                  .findRewrites(table, heldParts, largeParts, computeDeadlineNanos())
+                  .sourcesByPart())
+          .hasSize(1);
     }
   }
 

@@ -11,11 +11,11 @@ import dev.shunter.connector.clickhouse.snapshot.TableName;
 import dev.shunter.connector.sql.RowCollector.Row;
 import dev.shunter.core.type.Type;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -35,20 +35,23 @@ final class PartHistory {
       WHERE database = %2$s AND table = %3$s AND block_numbers.number[1] > %4$d\
       """;
 
+  private final Map<StoredPart, RangeSet<Long>> settledNumbersByPart;
   private final List<Part> listedParts = new ArrayList<>();
   private final NavigableMap<Long, List<String>> commandsByNumber = new TreeMap<>();
   private final RangeSet<Long> explainedNumbers = TreeRangeSet.create();
 
   /**
-   * Reads what has happened to some of {@code heldParts}.
+   * Reads what has happened to some held parts.
    *
+   * @param settledNumbersByPart the {@link SettledNumbers} of all held parts
    * @param sourcesByPart for each new part, the held ones in its range of blocks
    */
   PartHistory(
       TableName table,
-      Collection<StoredPart> heldParts,
+      Map<StoredPart, RangeSet<Long>> settledNumbersByPart,
       Map<StoredPart, List<StoredPart>> sourcesByPart,
       QueryRunner runner) {
+    this.settledNumbersByPart = settledNumbersByPart;
     long lowestNumber = Long.MAX_VALUE;
     for (List<StoredPart> sources : sourcesByPart.values()) {
       for (StoredPart source : sources) {
@@ -77,18 +80,13 @@ final class PartHistory {
         commandsByNumber
             .computeIfAbsent(row.getLong(2), _ -> new ArrayList<>())
             .add(row.getString(0));
-        explainNumbers(row.getLong(2), row.getLong(2));
+        explainNumber(row.getLong(2));
       } else if (Part.parse(row.getString(0), row.getLong(1)) instanceof Part part
           && !part.isPatch()) {
         listedParts.add(part);
-        explainNumbers(part.firstBlock(), part.firstBlock());
-        explainNumbers(part.lastBlock(), part.lastBlock());
+        explainNumber(part.firstBlock());
+        explainNumber(part.lastBlock());
       }
-    }
-    // No merge crosses a mutation that it lacks, so none of these numbers was still pending.
-    for (StoredPart held : heldParts) {
-      explainNumbers(
-          Math.max(held.part().firstBlock(), held.part().mutation() + 1), held.part().lastBlock());
     }
   }
 
@@ -122,13 +120,19 @@ final class PartHistory {
       }
       return List.of();
     }
-    if (!commandsByNumber.containsKey(part.mutation())
-        || !explainedNumbers.encloses(Range.closedOpen(heldNumber + 1, part.mutation()))) {
-      causeSink.accept(
-          "system.parts and system.mutations explain only the numbers %s since %d"
-              .formatted(
-                  explainedNumbers.subRangeSet(Range.openClosed(heldNumber, part.mutation())),
-                  heldNumber));
+    RangeSet<Long> unexplainedNumbers = TreeRangeSet.create();
+    for (StoredPart source : sources) {
+      RangeSet<Long> numbers =
+          TreeRangeSet.create(List.of(Range.closedOpen(heldNumber + 1, part.mutation())));
+      numbers.removeAll(explainedNumbers);
+      numbers.removeAll(Objects.requireNonNull(settledNumbersByPart.get(source)));
+      unexplainedNumbers.addAll(numbers);
+    }
+    if (!commandsByNumber.containsKey(part.mutation())) {
+      unexplainedNumbers.add(SettledNumbers.createRange(part.mutation(), part.mutation()));
+    }
+    if (!unexplainedNumbers.isEmpty()) {
+      causeSink.accept("no listed insert or mutation has the numbers " + unexplainedNumbers);
       return null;
     }
     return commandsByNumber.subMap(heldNumber, false, part.mutation(), true).values().stream()
@@ -154,9 +158,7 @@ final class PartHistory {
         .anyMatch(part -> part.overlaps(merged) && parents.stream().noneMatch(part::overlaps));
   }
 
-  private void explainNumbers(long first, long last) {
-    if (first <= last) {
-      explainedNumbers.add(Range.closedOpen(first, last + 1));
-    }
+  private void explainNumber(long number) {
+    explainedNumbers.add(SettledNumbers.createRange(number, number));
   }
 }

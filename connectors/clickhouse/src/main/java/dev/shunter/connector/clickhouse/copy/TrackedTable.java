@@ -37,6 +37,7 @@ public final class TrackedTable {
   private final Source.Definition definition;
   private final List<Source.Tracked> policies;
   private final Source.Grant grant;
+  private final SettledNumbers settledNumbers = new SettledNumbers();
   private volatile @Nullable KnownState latestState;
 
   private TrackedTable(Table table, Source.ListedParts parts) {
@@ -159,6 +160,10 @@ public final class TrackedTable {
         };
     latestState = new KnownState(token, state);
     return state;
+  }
+
+  SettledNumbers getSettledNumbers() {
+    return settledNumbers;
   }
 
   boolean isPlain() {

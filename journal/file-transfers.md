@@ -19,6 +19,9 @@ A publisher that sends each file to each replica has 47 times the traffic at 48 
 - A replica ranks files by the share of recent sweeps in which a search needed them, per byte. That matters only if its limits are below the publishers'.
 - A wrong hash makes the puller ask the sender to hash its own file. So a publisher finds damage in columns that it has never read, and repairs it from a replica.
 - A planner of a cluster keeps its files when it stops. The next process hashes one when a delta names it, and deletes the others after a minute, or when it needs their space.
+  It opens its SQL port when the files of the first deltas are held and indexed. A 503 from `/ready` alone would not stop clients that list several hosts.
+- **A stopping planner saves the versions of tables with parts,** as first deltas, and the next publisher without versions adopts them. A part never recurs with other rows, so the first barrier proves or updates them.
+  They are not saved periodically: that would only help after a crash of all planners, and would need its own deletion when a grant is revoked.
 
 ## Options
 
@@ -60,3 +63,5 @@ Both variants had the prefetches, so the last row shows only that random advice 
 
 `FileExchangeTest` runs planners with real files in simulated time. With 3, 12 and 48 replicas in three zones, the publisher sends between 3.0 and 3.1 times its files' size.
 Its seeded scenario draws loads, compactions, pauses, broken streams, wrong bytes, damaged files and restarts.
+`WarmRestartTest` restarts real planners on old, empty, corrupt and unwritable directories, and all at once. Its first version of the last case passed although nothing was restored,
+since a reloaded file has the same name. It now compares the files' modification times on all planners.

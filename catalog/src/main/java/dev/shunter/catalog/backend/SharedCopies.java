@@ -18,6 +18,7 @@ import dev.shunter.segments.sharing.BackendCatalog;
 import dev.shunter.segments.sharing.CopySharing;
 import dev.shunter.segments.sharing.CopySharing.Membership;
 import dev.shunter.segments.sharing.PlannerServices;
+import dev.shunter.segments.sharing.SavedVersions;
 import dev.shunter.segments.sharing.SharedBackend;
 import dev.shunter.segments.table.SystemScheduler;
 import dev.shunter.segments.table.TableVersion;
@@ -41,6 +42,7 @@ public final class SharedCopies implements AutoCloseable {
   private final FileStorage storage;
   private final FileExchange files;
   private final CopySharing sharing;
+  private final SavedVersions savedVersions;
   private final PeriodicTask ticker = new PeriodicTask("copy-sharing");
   private boolean isShared;
   private final AtomicLong tickCount = new AtomicLong();
@@ -64,6 +66,7 @@ public final class SharedCopies implements AutoCloseable {
     ClusterNetwork network = new ClusterNetwork(cluster, nodeName, announcements::findZone);
     files = new FileExchange(storage, network, SystemScheduler.INSTANCE, this::listVersions);
     sharing = new CopySharing(network, announcements, new PlannerServices(store, files));
+    savedVersions = new SavedVersions(storage, Protocol.getNewest().getNumber());
     registry.setSharedCopies(this);
     ticker.start(CopySharing.TICK, this::runTick);
   }
@@ -73,7 +76,11 @@ public final class SharedCopies implements AutoCloseable {
     // The running tick may have started before the cluster was known.
     long firstTickCount = tickCount.get() + 2;
     Polling.waitUntil(
-        () -> tickCount.get() >= firstTickCount && !sharing.isCatchingUp(), VERSION_TIMEOUT);
+        () ->
+            tickCount.get() >= firstTickCount
+                && !sharing.isCatchingUp()
+                && !savedVersions.isRestoring(),
+        VERSION_TIMEOUT);
     if (!files.waitForFiles()) {
       LOGGER.warn("This planner starts before it has all files of the copies");
     }
@@ -82,6 +89,7 @@ public final class SharedCopies implements AutoCloseable {
   @Override
   public void close() {
     ticker.close();
+    listBackends().forEach(savedVersions::saveVersions);
     files.close();
   }
 
@@ -105,6 +113,7 @@ public final class SharedCopies implements AutoCloseable {
     Membership membership =
         cluster.findConnectionRefusal().isEmpty() ? Membership.ELIGIBLE : Membership.INELIGIBLE;
     sharing.runTick(listBackends(), isShared ? membership : Membership.ALONE, System.nanoTime());
+    listBackends().forEach(savedVersions::restoreVersions);
     tickCount.incrementAndGet();
   }
 

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryByteCount the limit on the heap; 0 forbids copies on disk too
  * @param directory belongs to the copies alone; null if they have none
  * @param diskByteCount the limit in {@code directory}; null for one that follows the free space
- * @param hasPeers whether the planner starts in a cluster, whose publishers can prove that the
- *     files of an earlier process are current
+ * @param hasPeers whether the planner starts in a cluster, which may not share its publishers yet
  */
 public record CopyLimits(
     long memoryByteCount,
@@ -35,10 +34,6 @@ public record CopyLimits(
 
   public static CopyLimits createInMemory(long memoryByteCount) {
     return new CopyLimits(memoryByteCount, null, 0L);
-  }
-
-  boolean keepsFiles() {
-    return hasPeers && allowsDisk();
   }
 
   boolean allowsDisk() {

@@ -3,6 +3,7 @@ package dev.shunter.segments.file;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -22,8 +23,11 @@ import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,7 +49,9 @@ final class FileDirectory {
   private static final String CACHE_TAG = "Signature: 8a477f597d28d172789f06886806bc55\n";
 
   private static final String CACHE_TAG_NAME = "CACHEDIR.TAG";
-  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{64}");
+
+  /** The SHA-256 of the content, which for a record follows that of its key. */
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64}\\.)?[0-9a-f]{64}");
 
   /** Linux allows a process 65,530 mappings by default, and the JVM fails without some of them. */
   private static final int MAXIMUM_MAPPING_COUNT = 30_000;
@@ -70,6 +76,7 @@ final class FileDirectory {
 
   private volatile long inheritedByteCount;
   private @Nullable WatchService watcher;
+  private boolean hasSavedRecord;
   private boolean isClosed;
 
   FileDirectory(Path path, Executor deleter) {
@@ -195,6 +202,38 @@ final class FileDirectory {
     }
   }
 
+  synchronized boolean hasRecords() {
+    return hasSavedRecord
+        || inheritedByteCountsByName.keySet().stream().anyMatch(name -> name.contains("."));
+  }
+
+  synchronized void saveRecord(String key, byte[] content) throws IOException {
+    Files.move(
+        Files.write(createPartialFile(), content),
+        path.resolve(computeRecordPrefix(key) + Hashing.sha256().hashBytes(content)),
+        StandardCopyOption.ATOMIC_MOVE);
+    hasSavedRecord = true;
+  }
+
+  synchronized List<byte[]> takeRecords(String key) {
+    String prefix = computeRecordPrefix(key);
+    List<byte[]> records = new ArrayList<>();
+    for (String name : List.copyOf(inheritedByteCountsByName.keySet())) {
+      if (name.startsWith(prefix)) {
+        try {
+          byte[] content = Files.readAllBytes(path.resolve(name));
+          if (name.equals(prefix + Hashing.sha256().hashBytes(content))) {
+            records.add(content);
+          }
+        } catch (IOException failure) {
+          LOGGER.warn("Could not read {} in {}: {}", name, path, failure.toString());
+        }
+        deleteInheritedFile(name);
+      }
+    }
+    return records;
+  }
+
   synchronized void deleteInheritedFiles() {
     while (inheritedByteCount > 0) {
       deleteInheritedFile();
@@ -208,6 +247,7 @@ final class FileDirectory {
 
   /** Deletes the directory's content, of this process or an earlier one. */
   synchronized void deleteContent() {
+    deleteInheritedFiles();
     try {
       if (Files.exists(path)) {
         MoreFiles.deleteDirectoryContents(path, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -239,11 +279,20 @@ final class FileDirectory {
   }
 
   private synchronized void deleteInheritedFile() {
-    if (inheritedByteCountsByName.pollFirstEntry() instanceof Map.Entry<String, Long> file) {
-      inheritedByteCount -= file.getValue();
-      releaseBytes(file.getValue());
-      deleteUnusedName(file.getKey());
+    if (inheritedByteCountsByName.firstEntry() instanceof Map.Entry<String, Long> file) {
+      deleteInheritedFile(file.getKey());
     }
+  }
+
+  private synchronized void deleteInheritedFile(String name) {
+    long byteCount = Objects.requireNonNull(inheritedByteCountsByName.remove(name));
+    inheritedByteCount -= byteCount;
+    releaseBytes(byteCount);
+    deleteUnusedName(name);
+  }
+
+  private static String computeRecordPrefix(String key) {
+    return Hashing.sha256().hashUnencodedChars(key) + ".";
   }
 
   private void createDirectory() throws IOException {

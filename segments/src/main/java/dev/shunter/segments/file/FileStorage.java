@@ -8,6 +8,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,9 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Places a planner's files on disk while that has room, and otherwise on the heap. In a cluster,
- * the files of an earlier process stay until they are claimed, or their space is needed.
- * Thread-safe.
+ * Places a planner's files on disk while that has room, and otherwise on the heap. The files of an
+ * earlier process stay until they are claimed, or their space is needed. Thread-safe.
  */
 public final class FileStorage implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileStorage.class);
@@ -70,9 +70,10 @@ public final class FileStorage implements AutoCloseable {
         limits.directory() instanceof Path path
             ? new FileDirectory(path, MoreExecutors.newSequentialExecutor(executor))
             : null;
-    if (directory != null && limits.keepsFiles()) {
+    if (directory != null && limits.allowsDisk()) {
       directory.inheritFiles();
-    } else if (directory != null) {
+    }
+    if (directory != null && !mayReuseFiles(directory)) {
       directory.deleteContent();
     }
     setShared(!limits.hasPeers());
@@ -90,6 +91,22 @@ public final class FileStorage implements AutoCloseable {
   /** Returns an earlier process's file if it has the SHA-256 {@code id}. Reads all its bytes. */
   public @Nullable StoredFile claimInheritedFile(HashCode id) {
     return directory == null ? null : directory.claimFile(id);
+  }
+
+  /** Leaves {@code content} to the next process under {@code key}, if the disk has room. */
+  public void saveRecord(String key, byte[] content) {
+    if (directory != null && reserveDiskBytes(content.length)) {
+      try {
+        directory.saveRecord(key, content);
+      } catch (IOException failure) {
+        LOGGER.warn("Could not save a copy in {}: {}", directory.getPath(), failure.toString());
+      }
+    }
+  }
+
+  /** Deletes and returns the intact records that an earlier process has saved under {@code key}. */
+  public List<byte[]> takeRecords(String key) {
+    return directory == null ? List.of() : directory.takeRecords(key);
   }
 
   /** Deletes the files of an earlier process that have not been claimed. */
@@ -220,11 +237,11 @@ public final class FileStorage implements AutoCloseable {
     }
   }
 
-  /** Deletes all files from disk, unless the next process may inherit them. */
+  /** Deletes all files from disk, unless the next process may reuse them. */
   @Override
   public void close() {
     if (directory != null) {
-      directory.close(limits.keepsFiles());
+      directory.close(mayReuseFiles(directory));
     }
   }
 
@@ -248,6 +265,11 @@ public final class FileStorage implements AutoCloseable {
     }
     resumptionNanos = System.nanoTime() + FAILURE_PAUSE_NANOS;
     return new SqlException(SqlState.DISK_FULL, message, failure);
+  }
+
+  /** Only a peer's version or a saved one can name the file of another process. */
+  private boolean mayReuseFiles(FileDirectory ownDirectory) {
+    return limits.allowsDisk() && (limits.hasPeers() || ownDirectory.hasRecords());
   }
 
   private boolean isPaused() {

@@ -85,6 +85,15 @@ public final class SharedBackend {
     return link.isCatchingUp();
   }
 
+  StreamContext getContext() {
+    return context;
+  }
+
+  /** Returns this planner's publisher if that has no version, and the tables are known. */
+  @Nullable SharedPublisher findEmptyPublisher() {
+    return replica.listVersions().isEmpty() && catalog.isAvailable() ? publisher : null;
+  }
+
   String getGroup() {
     return context.group();
   }

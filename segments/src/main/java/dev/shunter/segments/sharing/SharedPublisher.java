@@ -9,6 +9,7 @@ import dev.shunter.segments.replication.PublisherMessage;
 import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.replication.TableKey;
 import dev.shunter.segments.replication.VersionDelta;
+import dev.shunter.segments.table.TableVersion;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
@@ -48,8 +49,13 @@ final class SharedPublisher {
 
   /** Adopts the versions of this planner's replica, and connects that. Must be called first. */
   synchronized void start(Replica localReplica) {
-    adoption = new Adoption(context, () -> !isClosed).adoptVersions(localReplica.listVersions());
+    adoption = adoptVersions(localReplica.listVersions());
     runAfterAdoption(() -> LocalChannel.connectReplica(publisher, localReplica));
+  }
+
+  /** See {@link Adoption#adoptVersions}. */
+  CompletableFuture<?> adoptVersions(List<TableVersion> versions) {
+    return new Adoption(context, () -> !isClosed).adoptVersions(versions);
   }
 
   /** Returns null unless the replica's server is this planner's. */

@@ -25,7 +25,10 @@ final class FileSources {
 
   private FileSources() {}
 
-  /** {@code isNew} tells that no replica had the file before, so that none is asked in vain. */
+  /**
+   * @param publisher is this planner for a version that its earlier process has saved
+   * @param isNew whether no replica had the file before, so that none is asked in vain
+   */
   static List<Source> listSources(
       PeerNetwork network, HashCode id, @Nullable String publisher, boolean isNew) {
     String localName = network.getLocalName();
@@ -37,7 +40,8 @@ final class FileSources {
         members.stream()
             .filter(
                 member ->
-                    !member.equals(publisher) && Objects.equals(network.findZone(member), zone))
+                    (member.equals(localName) || !member.equals(publisher))
+                        && Objects.equals(network.findZone(member), zone))
             .toList();
     int localIndex = neighbors.indexOf(localName);
     Map<String, Boolean> waitsByPeer = new LinkedHashMap<>();

@@ -285,6 +285,29 @@ final class DataFileTest {
     assertThat(TestFiles.findIds(chunks, TestFiles.selectValue(ID, 5L))).containsExactly(5);
   }
 
+  @Test
+  void passesIntactRecordsAndTheirFilesToTheNextProcess() throws IOException {
+    ChunkList chunks = writeRows();
+    storage.saveRecord("first", new byte[] {1});
+    storage.saveRecord("first", new byte[] {2, 2});
+    storage.saveRecord("second", new byte[] {3});
+    storage.close();
+    for (Path path : TestFiles.listFiles(directory)) {
+      if (Files.size(path) == 2) {
+        Files.write(path, new byte[] {2, 4});
+      }
+    }
+
+    storage = TestFiles.createStorage(directory, 1 << 30);
+
+    assertThat(storage.takeRecords("first")).containsExactly(new byte[] {1});
+    assertThat(storage.takeRecords("first")).isEmpty();
+    StoredFile claimed = storage.claimInheritedFile(getFile(chunks).getId());
+    storage.deleteInheritedFiles();
+    assertThat(TestFiles.listFiles(directory)).containsExactly(getPath(chunks));
+    assertThat(claimed.isReadable()).isTrue();
+  }
+
   private ChunkList writeRows() {
     return TestFiles.writeRows(storage, 0, ROW_COUNT, null);
   }

@@ -7,6 +7,64 @@ Where the time goes at 128 million rows on separate machines. Add one table afte
 1. At scale 8 with 3 planners, each its own publisher: what do `ec65f4c2` and `9d50477f` reach on the stationary mix, how long do the copies take to load, and where does a query's time and CPU go?
    One machine cannot answer this: the engines, the reference and the planners saturate its cores, and it has no network delay.
 2. With one publisher per backend: do 12 planners serve more than 3, does the engines' work stay the same, and what is the next bottleneck?
+3. After the fixes that those two runs caused: does a cold start survive, is the p99 at 12,000 queries/s under 100 ms, what do copies of 2% reach, and what does a publisher's death cost?
+
+## Commit `10e923a8`: 12 planners, and the first shared publisher
+
+**Twelve planners answered 12,000 queries/s without an error, with a third of one PostgreSQL's CPU. The p99 of look-ups and tiles was 164 and 156 ms, against a target of 100. A cold start at 1,200 queries/s collapsed.**
+
+Each engine, each planner, the reference and the driver had a virtual machine with 8 AMD EPYC cores and 32 GB. The round trip was set to 2 ms, and measured 2.7 (2.4 to 3.8) on idle machines.
+The network was a tunnel that used those cores, and CPU per query counts whole machines. The hosts withheld up to 28% of a planner's cores.
+The data had 128 million rows, and the mix was the stationary one, which the developers had seen. Writers made 345 to 360 commits/s, and lagged by up to 3 s.
+
+**Each row is one run of 25 to 40 s, and the builds did not alternate.** Unless a row says cold, its planners first served 100 queries/s for 80 to 215 s, which loaded the copies, and then each lower rate. Times are in ms.
+
+| Build; planners | Queries/s | p50 | p99 | p99 of look-ups; tiles | Failed | Planners' CPU | Engines' CPU |
+|---|---|---|---|---|---|---|---|
+| One PostgreSQL with all rows | 200 | 6.6 | 341 | | 0 | | 19.7 |
+| | 400 | 14.4 | 859 | 95; 1,493 | 0 | | 18.3 |
+| | 800 | 2,548 | 13,487 | 7,383; 16,513 | 0 | | 15.9 |
+| `ec65f4c2`; 3, with 1 GB of copies | 400 | 41.8 | 224 | 176; 191 | 0 | 20.0 | 17.5 |
+| | 1,200 | 55.8 | 393 | 273; 451 | 16 | 14.0 | 15.6 |
+| | 2,400 | 83.1 | 1,049 | 752; 645 | 0 | 8.5 | 6.7 |
+| `9d50477f`; 3, each its own publisher | 1,200, cold | 54.5 | failed | | 496, and 42,000 in the warm-up | 12.0 | 29.1 |
+| | 1,200, two planners without MongoDB's copy | 32.8 | 8,746 | 853; failed | 154 | 9.6 | 25.0 |
+| The same, with [overlapping rounds](cluster-overlapping-rounds.md) half of the time | 1,000 | 27.0 | 118 | | 0 | 7.2 | 6.1 |
+| | 2,000 | 32.5 | 152 | | 0 | 4.8 | 3.7 |
+| | 4,000 | 35.2 | 146 | | 0 | 3.4 | 2.2 |
+| `10e923a8`; 12 | 1,200, cold | 43.3 | failed | | 656, and more in the warm-up | 39.2 | 31.9 |
+| | 1,200 | 27.0 | 95.8 | 81; 75 | 0 | 20.3 | 5.0 |
+| | 4,800 | 33.9 | 395 | 1,221; 362 | 0 | 8.9 | 2.7 |
+| | **12,000** | 45.0 | 188 | **164; 156** | 0 | 4.9 | 0.64 |
+| | 18,000 | 67.1 | 12,142 | 4,940; 5,113 | 1,492 | 9.4 | 0.79 |
+
+The warm run of `10e923a8` checked 268 answers and 4,137 ledger answers, and that of `ec65f4c2` 239 and 4,552. None was wrong or undecided.
+**The checks of the other runs of Shunter were ended before their results**, since each took minutes of the whole cluster.
+
+At 12,000 queries/s, from 5,000 connections:
+
+| Question | Result |
+|---|---|
+| How long | 45 for the typical request, and over 188 for the slowest 1% |
+| The limit | About 13, estimated: the client's round trip (2.7), a read index (2.7, and a barrier of 3.5), execution (1) and one commit (3). The planners' queries need about 2.5 of CPU, so 96 cores could serve 38,000 a second |
+| The fastest 90%, in a planner | The first majority round 10.6; read indexes beyond it 14.5, of which ClickHouse's 7.8; execution 1.2; planning 0.35; the commit 10.4. The client adds 7 |
+| The slowest 1% of look-ups | The lake's read index 46, ClickHouse's 42; their pending ranges 9 and 25; the two rounds 27; execution 1.6 |
+| The slowest 1% of analysts' queries | 2,052 waiting for the CPU, and 940 executing |
+| Planners | 33 to 50% computing, 16 to 26% in the kernel, 1% disk wait, 22 to 48% idle. Each sent 2.5 to 13 MB/s, and wrote 5 to 10 |
+| A planner's process | 3.7 cores. Scans, joins and aggregations on copies take about 60%, the cluster's and the copies' network threads 11%, and the log of observations 4% |
+| Engines, busy | S3 56%, ClickHouse 16%, PostgreSQL 10%, MongoDB 8%, Neo4j 5% |
+| Why the last were last | They waited for a publisher: for its barrier, or for its refresh of a changed part or file |
+
+The engines needed 7.7 cores at 12,000 queries/s with 12 planners, and 8.6 at 4,000 with 3 planners that each published for themselves.
+
+The hard cases:
+
+1. **A cold start fed on itself.** Two tiles filter MongoDB and Neo4j on columns without an index, so each statement scans for 7 s. They saturated both engines, and starved the loads that would have ended them.
+   `9d50477f` also loaded narrow ranges of those columns, each by a whole scan: 34 s for 2,758 rows. Its whole tables took 134 and 362 s. On `10e923a8`, Neo4j's load did not start, since no statement completed and the probe of its size was refused.
+2. **ClickHouse's large parts were reloaded whole** eight times in 12 minutes, each time for several seconds. That caused the p99 at 4,800 queries/s.
+3. **A bulk delete of 0.3% of the rows dropped three whole tables**, since it exceeded the feeds' logs. `9d50477f` then paused that table's loads for over six minutes.
+4. **At 18,000 queries/s, reports starved.** Queries with 50 to 250 ms of CPU waited 20 to 60 s for it, and held all 5,000 connections. The other queries then waited in the client, beside planners that were half idle.
+5. The lake's checks of rights followed the rate of queries: S3 was 32% busy at 1,200 queries/s, and 56% at 12,000.
 
 ## Commit `2ad5c6f6`, on one machine at scale 1
 

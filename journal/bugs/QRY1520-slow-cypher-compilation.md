@@ -1,4 +1,4 @@
-# QRY1520: Neo4j compiles some statements for minutes, also after the query's timeout (open)
+# QRY1520: Neo4j compiles some statements for minutes, also after the query's timeout (partly fixed)
 
 **Found by.** Independent testing of the backend engines found the aggregations. A developer's search for the same mistake added the conditions and sorts.
 
@@ -14,4 +14,16 @@
 
 **Rejected attempt.** `NestingLimits` scanned the finished Cypher and declined over 12 levels of AND and OR, which brought the condition to 0.3 s. `Block.MAXIMUM_ITEM_COUNT` declined an aggregation or a sort with over 64 items. Both were removed: thresholds and a text detector avoid the measured cases, but do not fix the cause.
 
-**Test.** `Neo4jPatternTest.declinesNestedConnectivesThatNeo4jWouldPlanForMinutes` and `declinesAnAggregationOrSortWithTooManyItems`, known bugs. They show that the slow statement is generated, and do not run it.
+**Fix, for conditions.** No AND is nested in another: the outer one becomes `all(...)` behind a CASE, which keeps the order of evaluation. A disjunction gives Neo4j a flat OR of its searchable tests, and is then checked as a value, with [shared operands](QRY1521-repeated-operands-in-cypher.md).
+
+**Measured.** First runs through a planner, one each, on four cores under a load average of 30 to 70:
+
+| Condition | Before | After |
+|---|---|---|
+| 13 nested levels; 25 levels | 1.3 s; not run again | 0.2 s; 0.5 s |
+| 32 ranges of a timestamp | 1.5 s, with a plan of 22 KB | 0.24 s, 3.5 KB |
+| 32 alternatives of three unindexed tests | 2.3 s, 34 KB | 0.7 s, 11 KB |
+
+**Open.** Aggregations and sorts with hundreds of items.
+
+**Test.** `Neo4jPatternTest.pushesDeeplyNestedConnectives`, and the known bug `declinesAnAggregationOrSortWithTooManyItems`. That one shows that the slow statement is generated, and does not run it.

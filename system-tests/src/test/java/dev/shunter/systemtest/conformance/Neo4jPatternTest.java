@@ -97,18 +97,21 @@ final class Neo4jPatternTest {
             .formatted(nestExpression(template, "lane_id", 18)));
   }
 
+  /** QRY1520. Neo4j took minutes to compile 25 levels, which exceeds the harness's timeout. */
   @ParameterizedTest
-  @KnownBug(id = "QRY1520", symptom = SLOW_STATEMENT)
   @ValueSource(
       strings = {
         "(transit_hours = %2$d OR mode > 'm' AND %1$s)",
-        "coalesce(transit_hours > %2$d AND %1$s, false)"
+        "coalesce(transit_hours > %2$d AND %1$s, false)",
+        "(lane_id = %2$d OR lane_id > %2$d AND %1$s)",
+        "coalesce(transit_hours = %2$d OR %1$s, false)"
       })
-  void declinesNestedConnectivesThatNeo4jWouldPlanForMinutes(String template) throws SQLException {
+  void pushesDeeplyNestedConnectives(String template) throws SQLException {
     String query = "SELECT lane_id FROM lanes WHERE lane_id < 50 AND %s";
     answersAsTheReferenceWithOneStatement(
         query.formatted(nestExpression(template, "lane_id > 3", 5)));
-    assertDeclined(query.formatted(nestExpression(template, "lane_id > 3", 25)));
+    answersAsTheReferenceWithOneStatement(
+        query.formatted(nestExpression(template, "lane_id > 3", 25)));
   }
 
   /** QRY1331. */
@@ -137,13 +140,38 @@ final class Neo4jPatternTest {
   }
 
   @Test
-  @KnownBug(id = "QRY1521", symptom = "but it appeared 256 times")
-  void readsTheOperandOfNestedSimpleCaseOnce() {
+  void readsEachColumnOfADisjunctionOnceAndSearchesItsIndex() throws SQLException {
+    String query =
+        "SELECT lane_id FROM lanes WHERE "
+            + IntStream.range(0, 32)
+                .mapToObj(
+                    "lane_id IN (%1$d, 1%1$d) AND mode > 'a%1$d' AND transit_hours > %1$d"
+                        ::formatted)
+                .collect(Collectors.joining(" OR "));
+    assertThat(harness.prepareQuery(query).prepared().getNativeText())
+        .containsOnlyOnce("IS :: STRING")
+        .containsPattern("WHERE \\(\\(v\\d+.`lane_id` IN \\$\\w+\\) OR ");
+    answersAsTheReferenceWithOneStatement(query);
+  }
+
+  @Test
+  void evaluatesARepeatedDivisionOnlyBehindItsCondition() throws SQLException {
+    answersAsTheReferenceWithOneStatement(
+        """
+        SELECT lane_id, lane_id % 2 <> 0 AND (transit_hours / (lane_id % 2) > 9 AND mode > 'b' OR transit_hours / (lane_id % 2) < 5)
+        FROM lanes\
+        """);
+  }
+
+  /** QRY1521. */
+  @Test
+  void readsTheOperandOfNestedSimpleCaseOnce() throws SQLException {
     String template = "CASE %s WHEN 'x%d' THEN 'a' WHEN 'b' THEN 'c' ELSE 'd' END";
     String query =
         "SELECT lane_id FROM lanes WHERE %s = 'd'".formatted(nestExpression(template, "mode", 8));
     assertThat(harness.prepareQuery(query).prepared().getNativeText())
         .containsOnlyOnce("IS :: STRING");
+    answersAsTheReferenceWithOneStatement(query);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static dev.shunter.connector.sql.UnsupportedPushdownException.requireSupp
 import static java.util.Objects.requireNonNull;
 
 import dev.shunter.core.expression.Column;
-import dev.shunter.core.expression.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,10 +25,14 @@ final class Block {
   private final Map<Column, Term> terms = new HashMap<>();
   private String orderClause = "";
 
-  static String joinOperands(
-      List<Expression> operands, Function<Expression, String> translator, String connective) {
-    requireSupport(operands.size() <= MAXIMUM_OPERAND_COUNT, "a condition of this size");
+  static <T> String joinOperands(
+      List<T> operands, Function<T, String> translator, String connective) {
+    checkOperandCount(operands.size());
     return operands.stream().map(translator).collect(Collectors.joining(connective, "(", ")"));
+  }
+
+  static void checkOperandCount(int operandCount) {
+    requireSupport(operandCount <= MAXIMUM_OPERAND_COUNT, "a condition of this size");
   }
 
   /** Tests whether the block has only patterns and predicates, so that it can follow any other. */

@@ -7,12 +7,14 @@ import dev.shunter.connector.sql.UnsupportedPushdownException;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.type.TypeKind;
 import dev.shunter.core.type.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +33,16 @@ final class ExpressionTranslator {
   private final StatementContext context;
   private final Map<Column, Term> columns;
 
+  /** The operands whose values an enclosing expression has put into variables. */
+  private final Map<Expression, Term> boundOperands;
+
   ExpressionTranslator(StatementContext context, Map<Column, Term> columns) {
+    this(context, columns, Map.of());
+  }
+
+  private ExpressionTranslator(
+      StatementContext context, Map<Column, Term> columns, Map<Expression, Term> boundOperands) {
+    this.boundOperands = boundOperands;
     this.context = context;
     this.columns = columns;
   }
@@ -49,6 +60,9 @@ final class ExpressionTranslator {
   }
 
   Term translate(Expression expression) {
+    if (!boundOperands.isEmpty() && boundOperands.get(expression) instanceof Term variable) {
+      return variable;
+    }
     if (expression instanceof Expression.ColumnReference reference) {
       return requireNonNull(columns.get(reference.column()));
     }
@@ -56,7 +70,7 @@ final class ExpressionTranslator {
     Term term =
         StatementContext.isConstant(expression)
             ? translateConstant(expression)
-            : translateOperation(expression);
+            : bindSharedOperands(expression);
     // Projections are inlined, so nested ones could grow exponentially.
     requireSupport(term.getText().length() <= MAXIMUM_TEXT_LENGTH, "an expression of this size");
     return term;
@@ -95,15 +109,8 @@ final class ExpressionTranslator {
       case DISTINCT ->
           "(NOT " + formatComparison(ComparisonOperator.NOT_DISTINCT, left, right) + ")";
       case NOT_DISTINCT ->
-          "coalesce("
-              + first
-              + " = "
-              + second
-              + ", "
-              + first
-              + " IS NULL AND "
-              + second
-              + " IS NULL)";
+          "[pair IN [[%s, %s]] | coalesce(pair[0] = pair[1], pair[0] IS NULL AND pair[1] IS NULL)][0]"
+              .formatted(first, second);
       default -> "(" + first + " " + operator.getSymbol() + " " + second + ")";
     };
   }
@@ -155,6 +162,30 @@ final class ExpressionTranslator {
         scale);
   }
 
+  private Term bindSharedOperands(Expression expression) {
+    List<Expression> operands =
+        SharedOperands.isConditional(expression)
+            ? SharedOperands.findOperands(expression, boundOperands.keySet())
+            : List.of();
+    if (operands.isEmpty()) {
+      return translateOperation(expression);
+    }
+    String variable = context.createVariable();
+    Map<Expression, Term> allOperands = new HashMap<>(boundOperands);
+    List<String> values = new ArrayList<>();
+    for (Expression operand : operands) {
+      Term value = translate(operand);
+      allOperands.put(operand, value.rename(variable + "[" + values.size() + "]"));
+      values.add(value.getText());
+    }
+    Term body =
+        new ExpressionTranslator(context, columns, allOperands).translateOperation(expression);
+    return new Term(
+        body.type(),
+        "[%s IN [[%s]] | %s][0]".formatted(variable, String.join(", ", values), body.getText()),
+        body.scale());
+  }
+
   private Term translateOperation(Expression expression) {
     return switch (expression) {
       case Expression.Call call -> new CallTranslator(this, call).translateCall();
@@ -175,16 +206,13 @@ final class ExpressionTranslator {
                 + translateKeyList(array, term)
                 + ")");
       }
-      case Expression.And(var operands) -> joinOperands(operands, " AND ");
+      case Expression.And(var operands) -> translateConjunction(operands);
       case Expression.Or(var operands) -> joinOperands(operands, " OR ");
       case Expression.Not(var operand) ->
           new Term(Type.BOOLEAN, "(NOT " + translateToText(operand) + ")");
       case Expression.IsNull(var operand) ->
           new Term(Type.BOOLEAN, "(" + translateToText(operand) + " IS NULL)");
-      case Expression.Case choice ->
-          findNullIfTest(choice) instanceof Expression.Comparison test
-              ? translateNullIf(test, choice.type())
-              : translateCase(choice);
+      case Expression.Case choice -> translateCase(choice);
       case Expression.Coalesce(var operands, Type type) -> {
         List<Term> terms = operands.stream().map(this::translate).toList();
         String text =
@@ -199,29 +227,30 @@ final class ExpressionTranslator {
     return new Term(Type.BOOLEAN, Block.joinOperands(operands, this::translateToText, connective));
   }
 
-  /** Returns {@code x = y} if {@code choice} is the expansion of {@code NULLIF(x, y)}. */
-  private static Expression.@Nullable Comparison findNullIfTest(Expression.Case choice) {
-    return choice.conditions().size() == 1
-            && choice.results().getFirst() instanceof Expression.Literal result
-            && result.value() == null
-            && choice.conditions().getFirst() instanceof Expression.Comparison test
-            && test.operator() == ComparisonOperator.EQUAL
-            && test.left().equals(choice.otherwise())
-        ? test
-        : null;
+  /**
+   * Neo4j's compilation time doubles with each AND inside another, so an operand that has one is
+   * joined by {@code all}. The CASE keeps it from being evaluated after a false operand.
+   */
+  private Term translateConjunction(List<Expression> operands) {
+    int splitIndex = 0;
+    while (splitIndex < operands.size() && !containsConjunction(operands.get(splitIndex))) {
+      splitIndex++;
+    }
+    if (splitIndex == operands.size() || operands.size() == 1) {
+      return joinOperands(operands, " AND ");
+    }
+    Block.checkOperandCount(operands.size());
+    splitIndex = Math.max(1, splitIndex);
+    return new Term(
+        Type.BOOLEAN,
+        "[head IN [%s] | CASE WHEN NOT head THEN false ELSE all(test IN [head, %s] WHERE test) END][0]"
+            .formatted(
+                translateConjunction(operands.subList(0, splitIndex)).getText(),
+                translateConjunction(operands.subList(splitIndex, operands.size())).getText()));
   }
 
-  /** Binds the first operand, whose repetition would double the text at each level of nesting. */
-  private Term translateNullIf(Expression.Comparison test, Type type) {
-    Term value = translate(test.left());
-    String isExcluded =
-        formatComparison(
-            ComparisonOperator.EQUAL, value.rename("operand"), translate(test.right()));
-    return new Term(
-        type,
-        "[operand IN [%s] | CASE WHEN %s THEN null ELSE operand END][0]"
-            .formatted(value.getText(), isExcluded),
-        value.scale());
+  private static boolean containsConjunction(Expression expression) {
+    return Expressions.containsMatch(expression, Expression.And.class::isInstance);
   }
 
   private Term translateCase(Expression.Case choice) {

@@ -6,7 +6,9 @@ import dev.shunter.connector.neo4j.schema.UniqueKey;
 import dev.shunter.core.expression.Column;
 import dev.shunter.core.expression.ComparisonOperator;
 import dev.shunter.core.expression.Expression;
+import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,48 +44,103 @@ final class PredicateTranslator {
   }
 
   String translateConjunct(Expression conjunct) {
-    return translateCondition(conjunct, true);
+    if (!(conjunct instanceof Expression.Or)) {
+      return translateCondition(conjunct, false);
+    }
+    // Neo4j searches an index for each alternative of a disjunction, if all allow it.
+    String checkedText = translator.translateToText(conjunct);
+    List<List<Expression>> alternatives = findSearches(conjunct);
+    return alternatives.isEmpty()
+        ? checkedText
+        : Block.joinOperands(
+                alternatives,
+                tests -> Block.joinOperands(tests, test -> translateCondition(test, true), " AND "),
+                " OR ")
+            + " AND "
+            + checkedText;
   }
 
-  /** Neo4j searches an index for each alternative of a disjunction, if all allow it. */
-  private String translateOperands(List<Expression> operands, String connective) {
-    return Block.joinOperands(operands, operand -> translateCondition(operand, false), connective);
-  }
-
-  /** If {@code isRequired}, every row of the result satisfies {@code condition}. */
-  private String translateCondition(Expression condition, boolean isRequired) {
+  /**
+   * Returns conjunctions of searchable tests, of which {@code condition} implies one; or nothing.
+   */
+  private List<List<Expression>> findSearches(Expression condition) {
+    List<List<Expression>> alternatives = new ArrayList<>();
     if (condition instanceof Expression.Or(var operands)) {
-      return translateOperands(operands, " OR ");
+      for (Expression operand : operands) {
+        List<List<Expression>> searches = findSearches(operand);
+        if (searches.isEmpty()) {
+          return searches;
+        }
+        alternatives.addAll(searches);
+      }
+      return alternatives;
     }
-    if (condition instanceof Expression.And(var operands)) {
-      return translateOperands(operands, " AND ");
-    }
+    List<Expression> conjuncts = Expressions.splitConjuncts(condition);
+    List<Expression> tests = conjuncts.stream().filter(this::isSearch).toList();
+    return tests.isEmpty()
+        ? conjuncts.stream()
+            .filter(Expression.Or.class::isInstance)
+            .map(this::findSearches)
+            .filter(searches -> !searches.isEmpty())
+            .findFirst()
+            .orElse(alternatives)
+        : List.of(tests);
+  }
+
+  private boolean isSearch(Expression test) {
+    return switch (test) {
+      case Expression.ArrayComparison(var operator, boolean isAll, var value, var _) ->
+          operator == ComparisonOperator.EQUAL
+              && !isAll
+              && value.type().kind() != TypeKind.TIMESTAMP
+              && isSearchableColumn(value);
+      case Expression.Comparison comparison ->
+          allowsSearch(comparison)
+              && (isSearchableColumn(comparison.left()) || isSearchableColumn(comparison.right()));
+      default -> false;
+    };
+  }
+
+  private boolean isSearchableColumn(Expression operand) {
+    return operand instanceof Expression.ColumnReference
+        && isSearchable(translator.translate(operand));
+  }
+
+  private boolean allowsSearch(Expression.Comparison comparison) {
+    ComparisonOperator operator = comparison.operator();
+    return operator != ComparisonOperator.DISTINCT
+        && operator != ComparisonOperator.NOT_DISTINCT
+        && operator != ComparisonOperator.NOT_EQUAL
+        && !translator.isOrderAmbiguous(operator, comparison.left(), comparison.right());
+  }
+
+  /**
+   * @param isAlternative whether {@code condition} is a search within a disjunction, which is
+   *     checked separately
+   */
+  private String translateCondition(Expression condition, boolean isAlternative) {
     if (condition
             instanceof Expression.ArrayComparison(var operator, boolean isAll, var value, var array)
         && operator == ComparisonOperator.EQUAL
         && !isAll) {
       Term term = translator.translate(value);
       String keyList = translator.translateKeyList(array, term);
-      if (isRequired && isSearchable(term) && term.getKind() != TypeKind.TIMESTAMP) {
+      if (!isAlternative && isSearchable(term) && term.getKind() != TypeKind.TIMESTAMP) {
         context.addSearchedKeyList(keyList);
       }
       String test = " IN " + keyList;
       return formatSearchOperand(term) + test + formatIdCheck(term, test);
     }
-    if (!(condition
-            instanceof Expression.Comparison(var operator, var leftOperand, var rightOperand))
-        || operator == ComparisonOperator.DISTINCT
-        || operator == ComparisonOperator.NOT_DISTINCT
-        || operator == ComparisonOperator.NOT_EQUAL
-        || translator.isOrderAmbiguous(operator, leftOperand, rightOperand)) {
+    if (!(condition instanceof Expression.Comparison comparison) || !allowsSearch(comparison)) {
       return translator.translateToText(condition);
     }
-    Term left = translator.translate(leftOperand);
-    Term right = translator.translate(rightOperand);
+    ComparisonOperator operator = comparison.operator();
+    Term left = translator.translate(comparison.left());
+    Term right = translator.translate(comparison.right());
     if (left.getKind() == TypeKind.TIMESTAMP) {
       return formatTimeBounds(left, operator, right)
           + formatTimeBounds(right, operator.swapOperands(), left)
-          + ExpressionTranslator.formatComparison(operator, left, right);
+          + (isAlternative ? "true" : ExpressionTranslator.formatComparison(operator, left, right));
     }
     String checkedComparison = ExpressionTranslator.formatComparison(operator, left, right);
     if (!isSearchable(left) && !isSearchable(right)) {
@@ -92,6 +149,9 @@ final class PredicateTranslator {
     String search =
         formatSearchOperand(left) + " " + operator.getSymbol() + " " + formatSearchOperand(right);
     // A range also contains fractions and out-of-range values, which the checked operands reject.
+    if (isAlternative) {
+      return search;
+    }
     return operator == ComparisonOperator.EQUAL
         ? search
             + formatIdCheck(left, " = " + right.getText())

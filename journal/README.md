@@ -132,6 +132,7 @@ A partly superseded entry says which claims no longer hold.
 - [clickhouse-semantics](clickhouse-semantics.md): Settings, table engines, types and time zones.
 - [clickhouse-expressions](clickhouse-expressions.md): Division, percentiles and windows in ClickHouse.
 - [hidden-indexes](hidden-indexes.md): Conversions that keep a backend from using an index.
+- [mysql-connector](mysql-connector.md): MySQL and MariaDB on a JDBC base, with exact answers and their indexes.
 - [drop-monitor](drop-monitor.md): One detector of dropped connections for all connectors.
 - [clickhouse-snapshot-cuts](clickhouse-snapshot-cuts.md): Snapshots from lists of parts.
 - [clickhouse-copies](clickhouse-copies.md): Validated copies of the most read key ranges.

@@ -3,7 +3,7 @@
 **Problem.** MySQL's defaults differ from PostgreSQL's almost everywhere: collations ignore case, accents and trailing spaces, dates can be zero,
 integers can be unsigned, and many errors are warnings. Answers must not depend on what is pushed.
 
-The first three sections describe commit `37bdf6f0`, and their figures were measured there.
+The next three sections describe commit `37bdf6f0`, and their figures were measured there.
 
 ## Decisions
 

@@ -190,7 +190,8 @@ public final class SegmentStore {
       Thread.ofPlatform().daemon().name("segment-load").start(() -> runLoad(load));
     }
     for (TableDemand table : planner.listTables()) {
-      if (table.takeSizeRequest()) {
+      // The warm-up alone justifies no large load.
+      if (table.takeSizeRequest() && isDiscounted) {
         Thread.startVirtualThread(() -> measureTable(table));
       }
     }

@@ -15,8 +15,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads a large table as ranges of one column, several at a time and each in its own snapshot, and
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Only one thread at a time may load.
  */
 public final class RangedLoad {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RangedLoad.class);
+
   /** A range grows to this multiple of the first one's rows, which nearly fills a file. */
   private static final int MAXIMUM_GROWTH = 15;
 
@@ -159,7 +164,14 @@ public final class RangedLoad {
   private Outcome loadCut(RangeCutter.Cut cut, SegmentLoad load, double tableRowCount) {
     long startNanos = System.nanoTime();
     long rowCount = loadRange(cut.region(), load, tableRowCount).getRowCount();
-    return new Outcome(cut, rowCount, System.nanoTime() - startNanos);
+    long nanos = System.nanoTime() - startNanos;
+    LOGGER.debug(
+        "Loaded {} rows of {} for {} in {} ms",
+        rowCount,
+        copy.getTable(),
+        cut.region(),
+        TimeUnit.NANOSECONDS.toMillis(nanos));
+    return new Outcome(cut, rowCount, nanos);
   }
 
   private Segment loadRange(Region region, SegmentLoad load, double tableRowCount) {

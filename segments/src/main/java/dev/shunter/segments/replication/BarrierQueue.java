@@ -7,7 +7,6 @@ import dev.shunter.core.connector.TableState;
 import dev.shunter.segments.table.BackendAccess;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.BarrierTimes;
-import dev.shunter.segments.table.TaskScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,7 +22,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads barriers one at a time, each for all requests that waited at its start. Thread-safe. */
+/**
+ * Reads barriers one at a time, each for all requests that waited at its start. The next does not
+ * wait while one only proves an instant for its joint scopes. Thread-safe.
+ */
 final class BarrierQueue {
   static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -54,6 +56,8 @@ final class BarrierQueue {
 
     /** 0 until the reading has a slot. */
     volatile long startOrder;
+
+    volatile long periodEndNanos;
   }
 
   private final BackendCopies copies;
@@ -63,6 +67,10 @@ final class BarrierQueue {
   private final long flowKey;
   private final Listener listener;
   private @Nullable Reading startedReading;
+
+  /** It has the state of each scope, and another task runs the readings after it. */
+  private @Nullable Reading provingReading;
+
   private @Nullable Reading nextReading;
   private boolean isRunning;
   private boolean isAbandoned;
@@ -111,7 +119,8 @@ final class BarrierQueue {
     List<Reading> readings;
     synchronized (this) {
       isAbandoned = true;
-      readings = Stream.of(startedReading, nextReading).filter(Objects::nonNull).toList();
+      readings =
+          Stream.of(provingReading, startedReading, nextReading).filter(Objects::nonNull).toList();
     }
     readings.forEach(reading -> reading.result.cancel(false));
   }
@@ -135,6 +144,34 @@ final class BarrierQueue {
                 request.scopes().size() == 1 && states.keySet().containsAll(request.scopes())),
         Set.of(),
         states);
+    if (!reading.jointScopes.isEmpty()
+        && states.keySet().containsAll(reading.scopes)
+        && tryStartProof(reading)) {
+      backend
+          .getScheduler()
+          .startTask(
+              () -> {
+                waitForPeriodEnd(reading);
+                runReadings();
+              });
+    }
+  }
+
+  private synchronized boolean tryStartProof(Reading reading) {
+    if (provingReading != null || reading.result.isDone()) {
+      return false;
+    }
+    provingReading = reading;
+    return true;
+  }
+
+  /** Returns false unless {@code reading}, which has ended, was the {@link #provingReading}. */
+  private synchronized boolean tryEndProof(Reading reading) {
+    if (!reading.equals(provingReading)) {
+      return false;
+    }
+    provingReading = null;
+    return true;
   }
 
   private void answerRequests(
@@ -163,9 +200,8 @@ final class BarrierQueue {
   }
 
   private void runReadings() {
-    TaskScheduler scheduler = backend.getScheduler();
     while (takeNextReading() instanceof Reading reading) {
-      long periodEndNanos = scheduler.getNanos() + SHORTEST_PERIOD_NANOS;
+      reading.periodEndNanos = backend.getScheduler().getNanos() + SHORTEST_PERIOD_NANOS;
       long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
       try {
         reading.result.complete(
@@ -176,10 +212,17 @@ final class BarrierQueue {
         listener.handleFailedReading(reading.startOrder > 0 ? reading.scopes : Set.of(), failure);
         reading.result.completeExceptionally(failure);
       }
-      long pauseNanos = periodEndNanos - scheduler.getNanos();
-      if (pauseNanos > 0 && hasNextReading()) {
-        scheduler.pauseTask(pauseNanos);
+      if (tryEndProof(reading)) {
+        return;
       }
+      waitForPeriodEnd(reading);
+    }
+  }
+
+  private void waitForPeriodEnd(Reading reading) {
+    long pauseNanos = reading.periodEndNanos - backend.getScheduler().getNanos();
+    if (pauseNanos > 0 && hasNextReading()) {
+      backend.getScheduler().pauseTask(pauseNanos);
     }
   }
 

@@ -181,6 +181,32 @@ final class ReplicationTest {
   }
 
   @Test
+  void startsTheNextBarrierDuringTheProofOfACut() {
+    runScenario(
+        Tracking.PARTS,
+        () -> {
+          CompletableFuture<Boolean> cutEnd = new CompletableFuture<>();
+          backend.callListener =
+              (call, _) ->
+                  scheduler.waitForSignal(
+                      call == Call.CUT ? cutEnd : CompletableFuture.completedFuture(true));
+          ReadTicket joint =
+              replica.replica.requestReadIndex(
+                  Set.of(createScope(TABLE), createScope(OTHER_TABLE)));
+          scheduler.pauseTask(10 * MILLISECOND);
+          ReadTicket later = replica.replica.requestReadIndex(Set.of(createScope(TABLE)));
+
+          scheduler.pauseTask(20 * MILLISECOND);
+          boolean isLaterAnswered = later.getFinalAnswer().isDone();
+          boolean isJointAnswered = joint.getFirstAnswer().isDone();
+          cutEnd.complete(true);
+          assertThat(List.of(isLaterAnswered, isJointAnswered)).containsExactly(true, false);
+          scheduler.waitForSignal(joint.getFinalAnswer());
+          assertThat(joint.getRound().pins()).hasSize(2);
+        });
+  }
+
+  @Test
   void readsTheBarriersOfOtherGroupsConcurrently() {
     runScenario(
         Tracking.FILES,

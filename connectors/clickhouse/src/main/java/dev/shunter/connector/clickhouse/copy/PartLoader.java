@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,9 +62,8 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
     if (!partsByName.isEmpty()) {
       runStatement(
           addPartColumn(fragment),
-          formatPartCondition(
-              partsByName.values().iterator().next().tableId(),
-              partsByName.values().stream().map(StoredPart::part).toList()),
+          partsByName.values().iterator().next().tableId(),
+          partsByName.values().stream().map(StoredPart::part).toList(),
           batch -> splitBatch(batch, partsByName, sink));
     }
   }
@@ -85,32 +85,36 @@ public record PartLoader(TrackedTable table, TokenReader tokenReader, QueryRunne
         quoteText(tableId));
   }
 
-  /** Runs a {@code statement} that has a {@link #formatPartCondition}. */
-  private void runChecked(Runnable statement) {
-    try {
-      statement.run();
-    } catch (PartReplacedException _) {
-      throw new SnapshotChangedException(runner.getBackendName());
-    }
-    // ClickHouse looks up the row policies of a scan after its scalar subqueries.
-    if (table.hasRowPolicy(tokenReader, runner)) {
-      throw new SnapshotChangedException(runner.getBackendName());
-    }
-  }
-
   /** Evaluates {@code fragment} on a table that consists of the parts of {@code token}. */
   void loadTable(PlanNode fragment, ChangeToken token, BatchSink sink) {
-    runStatement(fragment, formatPartCondition(token.revision(), token.parts()), sink);
+    runStatement(fragment, token.revision(), token.parts(), sink);
   }
 
-  private void runStatement(PlanNode plan, String condition, BatchSink sink) {
+  private void runStatement(PlanNode plan, String tableId, List<Part> parts, BatchSink sink) {
     ScanTranslator translator = new ScanTranslator(runner.getSettings(), Map.of());
-    translator.setSampleCondition(condition);
+    translator.setSampleCondition(formatPartCondition(tableId, parts));
     FilteredScan.listScans(plan)
         .getFirst()
         .addTemporalRanges(FragmentArguments.NONE.context(), translator);
-    runChecked(
-        () -> ClickHouseDialect.runPlan(plan, FragmentArguments.NONE, translator, runner, sink));
+    LongAdder rowCount = new LongAdder();
+    try {
+      ClickHouseDialect.runPlan(
+          plan,
+          FragmentArguments.NONE,
+          translator,
+          runner,
+          batch -> {
+            rowCount.add(batch.rowCount());
+            sink.accept(batch);
+          });
+    } catch (PartReplacedException _) {
+      throw new SnapshotChangedException(runner.getBackendName());
+    }
+    // ClickHouse looks up the row policies of a scan after its scalar subqueries. None has hidden
+    // a row if all have arrived.
+    if (rowCount.sum() != Part.countRows(parts) && table.hasRowPolicy(tokenReader, runner)) {
+      throw new SnapshotChangedException(runner.getBackendName());
+    }
   }
 
   /** The list of an IN must not be empty. */

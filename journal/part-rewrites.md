@@ -41,3 +41,28 @@ One part of 12 columns, an `UPDATE` of one random id, and the time from the barr
 
 A second run had medians of 67 and 54 ms. Its fastest statements took 4.6 ms for the history, 18.6 for the load, and 2.9 for the check of row policies.
 The load has three scalar subqueries that verify its parts. Moving them into the later check may save some of that; it was not tried. Listing 3,000 replaced parts adds about 6 ms.
+
+## Reloads at full size
+
+At scale 8, a part of 40 million rows was reloaded about once a minute, which took 6 s. At 5 million rows, 21 mutations caused none.
+A mutation renames the small parts long before a large one, after which their names no longer explain the numbers between their blocks. The replaced parts would, but `clickhouse-local` has `old_parts_lifetime = 0`.
+`SettledNumbers` now keeps what earlier listings proved, for as long as the large part keeps its name.
+
+With 25 million rows, an insert a second, a mutation every 3 s and ClickHouse's cleanup every 3 s, 100 s had 10 reloads before and none after; one run each.
+
+## Shorter waits
+
+Medians in ms over 100 to 200 statements on loopback, at a load average of 35 to 40. Each also costs a round trip.
+
+| Statement | ms |
+|---|---|
+| `SELECT 1`; the definitions; the parts; the counters; grants and policies | 1.3; 2.8; 2.4; 4.5; 5.0 |
+| Definitions and parts, ordered by a scalar subquery | 6.1 |
+| Those and the counters | 11.8 |
+| A load of a small part: alone; with its three checks | 2.5; 15.3 |
+
+So one ordered statement saves only round trips, and delays single tables until the counters are read. Six settings and a single subquery for the three checks gained nothing.
+Reading the definitions beside the parts would miss an `ALTER` that ends between them. Two changes remain; neither was timed alone:
+
+- The next barrier starts when the parts are listed, while the counters prove the cut.
+- A load that returns all rows of its parts omits the final check of row policies.

@@ -82,7 +82,7 @@ The test injects defects into messages, and requires a wrong answer for each. Th
 | Reads of two rounds are not compared | 1, 1, 0, 1, 2 |
 | A state within net changes is trusted | 7 |
 
-It does not cover files on disk, or a standby's adoption of a copy, which does not exist yet.
+It does not cover files on disk. [standbys](standbys.md) adds the adoption of a copy.
 `ReplicationTest` finds that barriers and updates with 48 replicas stay within 1.2 times those with 3.
 
 ## Shorter barriers

@@ -12,6 +12,7 @@ import java.util.List;
  *
  * @param byteLimit the backend's own limit
  * @param byteCount what is held, and what running loads will add
+ * @param tableByteCount what all tables in demand would take if they were held whole
  * @param isDiscounted whether the demand of the publisher's warm-up has been discounted
  */
 public record BudgetClaim(
@@ -19,6 +20,7 @@ public record BudgetClaim(
     long byteLimit,
     long byteCount,
     long heapByteCount,
+    long tableByteCount,
     boolean isDiscounted,
     List<TableBids> tables) {
   /**
@@ -36,6 +38,7 @@ public record BudgetClaim(
     output.writeLong(byteLimit);
     output.writeLong(byteCount);
     output.writeLong(heapByteCount);
+    output.writeLong(tableByteCount);
     output.writeBoolean(isDiscounted);
     output.writeInt(tables.size());
     for (TableBids table : tables) {
@@ -54,6 +57,7 @@ public record BudgetClaim(
   public static BudgetClaim readFrom(DataInput input) throws IOException {
     return new BudgetClaim(
         input.readUTF(),
+        input.readLong(),
         input.readLong(),
         input.readLong(),
         input.readLong(),

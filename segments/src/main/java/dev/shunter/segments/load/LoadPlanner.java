@@ -220,6 +220,7 @@ final class LoadPlanner {
                   backend.getByteLimit(),
                   inventory.getByteCount(backend) + getMissingByteCount(backend::equals),
                   inventory.getHeapByteCount(backend),
+                  sumTableByteCounts(backend::equals),
                   isDiscounted,
                   Bids.mergeItems(
                       itemsByBackend.getOrDefault(backend, List.of()),
@@ -235,18 +236,31 @@ final class LoadPlanner {
   }
 
   private List<Candidate> listCandidates(Inventory inventory) {
+    boolean isContended =
+        sumTableByteCounts(_ -> true) + budget.getOtherTableByteCount() > totalByteLimit;
+    long freeByteCount = totalByteLimit - budget.getOtherByteCount() - inventory.getByteCount();
     for (TableDemand table : tables.values()) {
-      table.setByteLimits(
-          table.getCopy().getByteCount()
-              + Math.min(
-                  totalByteLimit - budget.getOtherByteCount() - inventory.getByteCount(),
-                  table.getBackend().getByteLimit() - inventory.getByteCount(table.getBackend())),
-          (long) (HEADROOM_RATIO * getByteLimit(table.getBackend())));
+      BackendCopies backend = table.getBackend();
+      table.setSpace(
+          new Space(
+              getByteLimit(backend),
+              table.getCopy().getByteCount()
+                  + Math.min(
+                      freeByteCount, backend.getByteLimit() - inventory.getByteCount(backend)),
+              isContended));
     }
     return tables.values().stream()
         .flatMap(table -> table.listCandidates().stream())
         .filter(LoadPlanner::isShortEnough)
         .toList();
+  }
+
+  /** Omits the tables of unknown size. */
+  private long sumTableByteCounts(Predicate<BackendCopies> filter) {
+    return tables.values().stream()
+        .filter(table -> filter.test(table.getBackend()))
+        .mapToLong(table -> (long) table.estimateTableByteCount())
+        .sum();
   }
 
   /** Returns the loads to start. */

@@ -89,6 +89,10 @@ final class SharedBudget {
     return streamOtherClaims().mapToLong(BudgetClaim::byteCount).sum();
   }
 
+  long getOtherTableByteCount() {
+    return streamOtherClaims().mapToLong(BudgetClaim::tableByteCount).sum();
+  }
+
   long getOtherHeapByteCount() {
     return streamOtherClaims().mapToLong(BudgetClaim::heapByteCount).sum();
   }

@@ -71,6 +71,9 @@ final class TableDemand {
 
   private static final long SIZE_REQUEST_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The latest misses decay this many times faster than demand. */
+  private static final int LATEST_DECAY_RATIO = 6;
+
   private static final class Demand {
     double nanos;
     double missCount;
@@ -97,8 +100,8 @@ final class TableDemand {
   private long observationStartNanos = System.nanoTime();
   private long nextSizeRequestNanos = System.nanoTime();
   private boolean needsSize;
-  private long freeByteCount;
-  private long scannedRangeByteLimit;
+  private Space space = Space.NONE;
+  private double latestMissNanos;
   private double totalNanos;
   private long missCount;
   private double tableRowCount = Double.NaN;
@@ -145,13 +148,16 @@ final class TableDemand {
     return isDue;
   }
 
-  /**
-   * @param newFreeByteCount what the table could take without displacing another
-   * @param newScannedRangeByteLimit the size to which a range may grow if its load scans the table
-   */
-  void setByteLimits(long newFreeByteCount, long newScannedRangeByteLimit) {
-    freeByteCount = newFreeByteCount;
-    scannedRangeByteLimit = newScannedRangeByteLimit;
+  void setSpace(Space newSpace) {
+    space = newSpace;
+  }
+
+  /** Estimates the size of the table with every column that is read; NaN if that is unknown. */
+  double estimateTableByteCount() {
+    long readColumnCount = Arrays.stream(columnNanos).filter(nanos -> nanos > 0).count();
+    return Math.max(
+        copy.getByteCount(),
+        tableRowCount * bytesPerValue * (readColumnCount + copy.getKeyColumnIndexes().size()));
   }
 
   /** Returns the time of the recent misses that no load has served since. */
@@ -172,6 +178,7 @@ final class TableDemand {
     }
     double count = miss.isMeasured() ? 1 : ESTIMATED_MISS_COUNT;
     addDemand(Region.WHOLE_TABLE, miss.nanos(), count);
+    latestMissNanos += miss.nanos();
     missCosts.recordMiss(miss);
     for (Constraint constraint : miss.constraints()) {
       int columnIndex = constraint.columnIndex();
@@ -200,6 +207,7 @@ final class TableDemand {
   /** Multiplies all recorded demand and benefit by {@code factor}. */
   void decayDemand(double factor) {
     totalNanos *= factor;
+    latestMissNanos *= Math.pow(factor, LATEST_DECAY_RATIO);
     missCosts.decayMisses(factor);
     estimators.values().forEach(estimator -> estimator.decayFailures(factor));
     Arrays.setAll(columnNanos, index -> factor * columnNanos[index]);
@@ -229,6 +237,11 @@ final class TableDemand {
     if (resetPause.isPaused(System.nanoTime())) {
       return List.of();
     }
+    boolean isScarce = space.isScarceFor(estimateTableByteCount());
+    if (isScarce && demands.get(Region.WHOLE_TABLE) instanceof Demand whole) {
+      // Ranges that were loaded since would have served the earlier misses.
+      whole.nanos = Math.min(whole.nanos, LATEST_DECAY_RATIO * latestMissNanos);
+    }
     List<Candidate> candidates = new ArrayList<>();
     double rangeBytesPerRow = estimateBytesPerRow(false);
     demands.forEach(
@@ -238,6 +251,12 @@ final class TableDemand {
             candidates.add(candidate);
           }
         });
+    // Hits do not show which rows of a whole table are used, so it could never shrink to its
+    // ranges.
+    if (isScarce && candidates.size() > 1) {
+      candidates.removeIf(
+          each -> each.region().isWholeTable() && each.byteCount() < space.freeByteCount());
+    }
     return candidates;
   }
 
@@ -257,7 +276,12 @@ final class TableDemand {
     if (demand.sampledShare * tableRowCount > rowCount && !knownByteCounts.containsKey(region)) {
       rowCount = demand.sampledShare * tableRowCount;
     }
-    long byteCount = MINIMUM_BYTE_COUNT + (long) (rowCount * bytesPerRow);
+    long byteCount =
+        MINIMUM_BYTE_COUNT
+            + (long)
+                (rowCount
+                    * Math.max(
+                        bytesPerRow, region.isWholeTable() ? measureResumedBytesPerRow() : 0));
     double missingRowCount = rowCount - (region.isWholeTable() ? countResumedRows() : 0);
     long loadNanos =
         copy.getStatementDuration().getNanos()
@@ -466,7 +490,7 @@ final class TableDemand {
             targetRowCount,
             Math.min(
                 scanNanos / getEstimator(columnIndex).getNanosPerRow(),
-                scannedRangeByteLimit / estimateBytesPerRow(false)));
+                space.getScannedRangeByteLimit() / estimateBytesPerRow(false)));
   }
 
   /** Returns the rows that an unfinished load of the whole table has added. */
@@ -474,6 +498,16 @@ final class TableDemand {
     return rangedLoad == null
         ? 0
         : rangedLoad.listRanges().stream().mapToLong(Segment::getRowCount).sum();
+  }
+
+  /** Returns the size of a row in an unfinished load of the whole table, or 0. */
+  private double measureResumedBytesPerRow() {
+    long rowCount = countResumedRows();
+    return rangedLoad == null || rowCount < targetRowCount
+        ? 0
+        : INDEX_OVERHEAD
+            * rangedLoad.listRanges().stream().mapToLong(Segment::getByteCount).sum()
+            / rowCount;
   }
 
   private boolean hasCandidateColumns(RangedLoad load, Candidate candidate) {
@@ -486,10 +520,8 @@ final class TableDemand {
    * Tests whether the table follows its changes, and fits easily with every column that is read.
    */
   private boolean hasAmpleSpace() {
-    long readColumnCount = Arrays.stream(columnNanos).filter(nanos -> nanos > 0).count();
     return copy.getTracking() != ChangeTracking.Coarse.VERSION
-        && tableRowCount * bytesPerValue * (readColumnCount + copy.getKeyColumnIndexes().size())
-            < freeByteCount / 2.0;
+        && space.isAmpleFor(estimateTableByteCount());
   }
 
   private double estimateBytesPerRow(boolean isWholeTable) {

@@ -12,6 +12,7 @@ import dev.shunter.segments.file.CopyLimits;
 import dev.shunter.segments.file.FileStorage;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.segments.table.MemoryFeed;
+import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.TableCopy;
 import java.time.Duration;
 import java.util.BitSet;
@@ -37,11 +38,31 @@ final class LoadPlannerTest {
   @CsvSource({"100000000, true", "700000, false"})
   void prefersTheWholeTableOnlyIfItFitsEasily(long byteLimit, boolean expectsWholeTable)
       throws InterruptedException {
+    LoadPlanner planner = new LoadPlanner(new FileStorage(CopyLimits.createInMemory(byteLimit)));
+
+    assertThat(planFirstLoad(planner, byteLimit).isWholeTable()).isEqualTo(expectsWholeTable);
+  }
+
+  /** The table would take a quarter of the budget, which is still empty. */
+  @ParameterizedTest
+  @CsvSource({"100000, true", "100000000, false"})
+  void startsWithRangesIfTheTablesOfAllPublishersDoNotFit(
+      long otherByteCount, boolean expectsWholeTable) throws InterruptedException {
+    LoadPlanner planner = new LoadPlanner(new FileStorage(CopyLimits.createInMemory(2_000_000)));
+    planner
+        .getBudget()
+        .receiveClaim(
+            new BudgetClaim("other", 2_000_000, 0, 0, otherByteCount, true, List.of()), 0);
+
+    assertThat(planFirstLoad(planner, 2_000_000).isWholeTable()).isEqualTo(expectsWholeTable);
+  }
+
+  private static Region planFirstLoad(LoadPlanner planner, long byteLimit)
+      throws InterruptedException {
     BackendCopies backend = new MemoryFeed().createCopies();
     backend.setByteLimit(byteLimit);
     TableCopy copy =
         TableCopy.create(TABLE, ChangeTracking.Coarse.PARTS, backend.getAccess(), null);
-    LoadPlanner planner = new LoadPlanner(new FileStorage(CopyLimits.createInMemory(byteLimit)));
     List<Constraint> constraints = List.of(new Constraint(0, KeyRanges.createRange(7, 7)));
     long nanos = Duration.ofMillis(20).toNanos();
     for (int count = 0; count < 100; count++) {
@@ -54,9 +75,7 @@ final class LoadPlannerTest {
       Thread.sleep(10);
     }
 
-    assertThat(loads)
-        .singleElement()
-        .extracting(load -> load.candidates().getFirst().region().isWholeTable())
-        .isEqualTo(expectsWholeTable);
+    assertThat(loads).hasSize(1);
+    return loads.getFirst().candidates().getFirst().region();
   }
 }

@@ -46,7 +46,7 @@ final class ScannedRangeTest {
   private final TableDemand demand = new TableDemand(backend, copy, 2048);
 
   ScannedRangeTest() {
-    demand.setByteLimits(BUDGET, BUDGET / 32);
+    demand.setSpace(new Space(BUDGET, BUDGET, true));
   }
 
   @Test
@@ -69,7 +69,7 @@ final class ScannedRangeTest {
 
   @Test
   void scansOnlyForTheWholeTableIfThatFits() {
-    demand.setByteLimits(100 * BUDGET, BUDGET);
+    demand.setSpace(new Space(100 * BUDGET, 100 * BUDGET, false));
 
     recordMisses(20, SCAN, 2);
 
@@ -108,7 +108,7 @@ final class ScannedRangeTest {
   @Test
   void asksForTheSizeOfATableWhoseStatementsNeverComplete() {
     TableDemand wide = new TableDemand(backend, copy, 1 << 20);
-    wide.setByteLimits(100 * BUDGET, BUDGET);
+    wide.setSpace(new Space(100 * BUDGET, 100 * BUDGET, false));
     for (int count = 0; count < 100; count++) {
       wide.recordMiss(
           new Miss(copy, List.of(), BitSet.valueOf(new long[] {7}), SCAN.toNanos(), Double.NaN, 0));

@@ -98,7 +98,7 @@ final class SharedBudgetTest {
 
   private static BudgetClaim createClaim(String backend, List<Selection.Item> items) {
     return new BudgetClaim(
-        backend, BYTE_LIMIT, 2, 1, true, Bids.mergeItems(items, BYTE_LIMIT, Object::toString));
+        backend, BYTE_LIMIT, 2, 1, 3, true, Bids.mergeItems(items, BYTE_LIMIT, Object::toString));
   }
 
   /** Each range has 1,000 bytes, and {@code stepNanos} less benefit than the one before. */

@@ -305,7 +305,7 @@ final class SharingTest {
           Planner publisher = getPublisher();
           Planner replica = getReplica();
           long openedCount = replica.network.openedStreamCount;
-          BudgetClaim claim = new BudgetClaim("x".repeat(1000), 0, 0, 0, false, List.of());
+          BudgetClaim claim = new BudgetClaim("x".repeat(1000), 0, 0, 0, 0, false, List.of());
           replica.pauseFor(5 * SECOND);
           int claimCount = 30_000;
           for (int count = 0; count < claimCount; count++) {

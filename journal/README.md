@@ -68,6 +68,8 @@ A partly superseded entry says which claims no longer hold.
 - [copy-files](copy-files.md): Copies in mapped files, their indexes and their faults.
 - [file-transfers](file-transfers.md): Pulling files between planners, warm restarts, and files that exceed the page cache.
 - [copy-selection](copy-selection.md): Which rows a small budget holds.
+- [standbys](standbys.md): States between planners, adoption without a reload, and bulk changes.
+- [shared-budget](shared-budget.md): One budget for several publishers.
 - [ranged-loads](ranged-loads.md): Loading a large table as ranges.
 - [size-queue](size-queue.md): One queue rule by size.
 - [table-copies](table-copies.md): Validated copies of small tables. **Superseded** by [segments](segments.md).

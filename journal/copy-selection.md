@@ -71,3 +71,33 @@ These follow from reading the code and from tests. None was measured by itself.
 | A segment that saved nothing for half an hour was evicted, so a quiet night would cost all loads | A segment on disk stays for 12 hours, unless its upkeep outweighs a new load |
 
 [Ranged loads](ranged-loads.md) and [copy files](copy-files.md) have their own entries.
+
+## At full size
+
+At 128 million rows and 1,200 queries/s, a new cluster collapsed, and MongoDB's and Neo4j's large tables were not held after 130 s. The evidence is from separate machines.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A scan was priced at the table's *shortest* miss without an access path | One hub's 5,017 documents took 21 s, 14 times. 71 minutes of stops took 27 to 36 s, again for each new hour | A mean per column, corrected by that column's loads. A table that fits is never scanned for a range. Otherwise such a range grows until its rows cost as much as the scan, up to 1/32 of the budget |
+| A miss was reported when its statement completed | On 12 planners, each of Neo4j's scans timed out after 60 s, and its publisher logged no load | It is reported before the statement queues, with the model's estimate if none has completed |
+| The table's size came from probes, which a full queue refuses | Twice a second on each planner, in the same run | The publisher reads it as upkeep |
+| A lost copy paused its table for ten times its load | One bulk delete: no load for over 6 minutes, and the next run collapsed | The pause ends when the misses have cost the load, and twice that after each further loss |
+| Two loads read the same region at once | At scale 1, one carrier's documents took 11 s and 38 s side by side | Excluded |
+
+With these changes, one planner and five engines on four contended cores got 400 queries/s from a cold start at scale 1, twice. One run held all tables and had no backlog after 50 s, but its warm-up had started three large loads.
+The other, on a busier host, had not recovered after 60 s: each range of MongoDB took 45 s beside the queries' statements. The queue did not yet limit long statements. Neither run has a counterpart on the older code.
+
+## Copies of 2%
+
+The collapse at scale 1 could not be reproduced at its rate on four cores. Runs at 50 and 100 queries/s showed the scans above, and two more causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A hit of a local plan was credited with the table's shortest statement | From the code. A range that prevents scans of seconds then decays and is evicted, and all its queries scan at once. In two runs, the whole `shipment_stops` was evicted within a minute of its load | Replicas count hits. The publisher credits each with at least the mean of the misses on the segment's column |
+| A new budget is empty, so the first large table fitted easily | At 128 million rows, one lake table took 87 of 140 MB | Claims carry the size of all tables in demand. If those do not fit, a table of over an eighth of the budget gets its ranges first, and then only its latest misses count |
+
+Not built:
+
+- **Shrinking a whole table to its ranges.** Hits would have to report their keys, which costs every query. So a table that has once won the knapsack keeps the credit for all its hits.
+- **Reading ahead on a scanned column.** A moving window misses for the duration of one scan whenever it enters a new range.
+- **A price per backend.** A second of a saturated backend counts as much as one of an idle backend.

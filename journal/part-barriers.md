@@ -59,7 +59,25 @@ Accepting a listing whose additions all sort after the previous additions would 
 
 ## The lake's barrier
 
-A listing now serves every query that began before it did, also one that asks later. The right to list does not imply the right to read, so a barrier reads one byte per table.
+A listing now serves every query that began before it did, also one that asks later. The right to list does not imply the right to read, so each run reads one byte of every file that it uses, and of at least one.
+
+At 128 million rows on separate machines, a look-up waited 43 ms for the listing, the barrier's read of a random file, and then the check of its own files. Now:
+
+- That check starts with the read index, from the files whose bounds the scan's own conditions overlap. Only files that a join's keys select are checked afterwards.
+- A barrier of one scope reads no file.
+- Checks of up to 15 files share one round every 10 ms, instead of four rounds every 5 ms.
+- A changed file keeps only those queries waiting that overlap its footer's bounds on every column.
+
+Four kinds of lake queries at scale 1, on four contended cores without network delay or writers; one run of 12 s each:
+
+| Queries/s | Mean of a look-up by id, before; after, in ms | SeaweedFS's cores, before; after |
+|---|---|---|
+| 180 | 19.8; 21.2 | 1.38; 1.40 |
+| 540 | 83; 48 | 1.94; 1.91 |
+
+So S3's CPU is bounded, but not yet equal at both rates, and these changes did not lower it there. Listings run back to back, and SeaweedFS walks a table's 36 directories in turn.
+
+Rejected: checking all recently used files in every round, which reads 36 files where a query needs one; and `HEAD`, which needs no right to a KMS key.
 
 ## What remains
 

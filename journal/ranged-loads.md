@@ -26,7 +26,15 @@ The lowest range also has the NULLs. To add a column to a whole table, ranges ma
 - **An update can cost a range.** MongoDB reports only the changed fields, so a row that moves into a held range may lack values. The load fills such gaps three times before it gives up.
 - **A slow backend lost ranges that were already read.** In a run on starved cores, loads of MongoDB ended with a timeout after 43 and 65 s, presumably in the barrier or the wait for the feed that follow the rows. Those steps are now repeated, up to six times.
 
+## Several statements
+
+One range at a time read 100,000 documents/s from an idle MongoDB, so 16 million took 167 s, with the engine 14% busy and the planner 8%. Each waits for the other.
+A load now has half of the publisher's connections, up to 8 and its cores, and the last ranges shrink so that all end together. On four cores, 2 million documents took 6 s, with about 3 µs each in the planner and in MongoDB.
+
+Beside the statements of an overload on the same cores they took over 60 s: an engine shares its cores among threads. So the queue must also limit long statements.
+
+A table of parts loads as groups of parts. One replaced lake file used to fail the whole attempt, and now costs its group. ClickHouse gains little, since one part has most rows.
+
 ## Not built
 
-Tables of parts still load in one call, with the longer timeout. A range of a lake table would read every file, and ClickHouse's loader already reads the parts first that merges replace soonest. Such a load does not resume.
-Nor does that of a table whose only indexes are on text or UUID columns.
+A load of parts does not resume after an outage or a timeout, nor does that of a table whose only indexes are on text or UUID columns.

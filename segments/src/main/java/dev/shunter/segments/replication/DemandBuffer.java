@@ -42,7 +42,8 @@ public final class DemandBuffer {
   /** Credits the segments of {@code read} with the backend time that it has saved. */
   public synchronized void recordHit(ReadRecord read, long savedNanos) {
     TableUse use = getUse(read.getTable());
-    int segmentCount = read.getSegments().size();
+    // A scan without keys needs no segment.
+    int segmentCount = Math.max(1, read.getSegments().size());
     SegmentHits hits = new SegmentHits(savedNanos / segmentCount, 1.0 / segmentCount);
     for (SegmentHeader segment : read.getSegments()) {
       use.hitsBySegmentId.merge(segment.id(), hits, SegmentHits::addHits);

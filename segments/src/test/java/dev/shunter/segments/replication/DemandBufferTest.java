@@ -1,5 +1,8 @@
 package dev.shunter.segments.replication;
 
+import dev.shunter.segments.table.TableRead;
+import dev.shunter.segments.table.VersionName;
+import dev.shunter.core.connector.TableState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -54,6 +57,21 @@ final class DemandBufferTest {
 
     assertThat(sent.getRangeCount()).isEqualTo(102);
     assertThat(LongStream.of(keys).allMatch(sent::containsKey)).isTrue();
+  }
+
+  @Test
+  void creditsNoSegmentForAScanWithoutKeys() {
+    SimulatedScheduler scheduler = new SimulatedScheduler(0);
+    List<ReplicaMessage.Demand> messages = new ArrayList<>();
+    DemandBuffer buffer =
+        new DemandBuffer(scheduler, 1, message -> messages.add((ReplicaMessage.Demand) message));
+    TableRead read =
+        new TableRead(
+            TABLE, new VersionName(0, 0), new TableState.Version(0), List.of(), List.of(), List.of());
+
+    scheduler.runUntilIdle(() -> buffer.recordHit(new ReadRecord(read), 1000));
+
+    assertThat(messages).allMatch(demand -> demand.hitsBySegmentId().isEmpty());
   }
 
   private static List<ReplicaMessage.MissedScan> sendMisses(List<KeyRanges> keySets) {

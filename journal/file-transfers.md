@@ -59,6 +59,13 @@ Both variants had the prefetches, so the last row shows only that random advice 
 200 virtual threads on 4 cores then ran the second look-up for 20 s while the pages were dropped every second. The live heap stayed at 15 MB of 4 GB, but they completed only 170 look-ups per second:
 **a page fault blocks its carrier,** so the disk sees one request per core. A memory limit on the process was not available, so the kernel's own reclaim is untested.
 
+## What went wrong
+
+All files of three planners were overwritten or truncated, one planner every 8 s, under the stationary mix on a heavily overloaded host. The publishers dropped eight tables, although a replica may have had their files:
+
+- A feed's update that read a damaged file reset the whole copy. It now fails as on a busy backend, and is repeated.
+- One failed pull counted as a lost file, but a starved peer is silent for over a second. A file is now lost after eight failed pulls, or at once without peers.
+
 ## Tests
 
 `FileExchangeTest` runs planners with real files in simulated time. With 3, 12 and 48 replicas in three zones, the publisher sends between 3.0 and 3.1 times its files' size.

@@ -11,6 +11,7 @@ import dev.shunter.core.connector.TableChanges;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
+import dev.shunter.segments.file.DamagedFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -145,7 +146,8 @@ final class FeedCopy extends TableCopy {
     try {
       BackgroundMeter.runTask(() -> moveCopy(current, target));
     } catch (RuntimeException failure) {
-      if (isBusyOrUnavailable(failure)) {
+      // A peer may replace a damaged file. Otherwise the store drops its segment.
+      if (isBusyOrUnavailable(failure) || failure instanceof DamagedFileException) {
         throw failure;
       }
       LOGGER

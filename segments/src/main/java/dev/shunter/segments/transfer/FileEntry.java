@@ -43,6 +43,9 @@ final class FileEntry {
 
   long retryNanos;
 
+  /** The pulls that have failed since the last success. */
+  int failureCount;
+
   FileEntry(DataFile file, long nowNanos) {
     this.file = file;
     expiryNanos = nowNanos;

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -42,7 +43,11 @@ final class FileRegistry {
   /** Covers a sweep that still finds the version which the change of a stream is dropping. */
   private static final long RELISTING_RETENTION_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long LOG_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A busy peer fails single pulls, and a lost file costs the load of its whole segment. */
+  private static final int MAXIMUM_FAILURE_COUNT = 8;
 
   /** At five sweeps per second, searches count for about a minute. */
   private static final double SWEEP_WEIGHT = 1.0 / 300;
@@ -61,6 +66,8 @@ final class FileRegistry {
   /** When each table has lost its version to a change of the stream. */
   private final Map<String, Long> handoverNanosByTable = new HashMap<>();
 
+  private long nextLogNanos;
+
   FileRegistry(FileStorage storage, PeerNetwork network, FileCalls calls, TaskScheduler scheduler) {
     this.storage = storage;
     this.network = network;
@@ -68,6 +75,7 @@ final class FileRegistry {
     this.scheduler = scheduler;
     budget = new FileBudget(storage);
     queue = new PullQueue(scheduler);
+    nextLogNanos = scheduler.getNanos();
   }
 
   /** Returns the one instance of a file that a delta of {@code publisher} lists. */
@@ -171,11 +179,28 @@ final class FileRegistry {
     budget.placeFiles(entries.values());
     entries.values().forEach(this::applyLocation);
     watchersById.values().removeIf(CompletableFuture::isDone);
+    logRefusedFiles(nowNanos);
   }
 
   /** Ends the running pulls. */
   synchronized void close() {
     entries.values().forEach(entry -> entry.location = Location.NONE);
+  }
+
+  private void logRefusedFiles(long nowNanos) {
+    LongSummaryStatistics refused =
+        entries.values().stream()
+            .filter(entry -> entry.isHolder && entry.location == Location.NONE)
+            .mapToLong(entry -> entry.file.getBytes().getByteCount())
+            .summaryStatistics();
+    if (refused.getCount() > 0 && nowNanos - nextLogNanos >= 0) {
+      nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
+      LOGGER.info(
+          "{} of {} files of copies, with {} bytes, exceed this planner's copy_memory and copy_disk",
+          refused.getCount(),
+          entries.size(),
+          refused.getSum());
+    }
   }
 
   private @Nullable FileEntry findEntry(FileHeader header) {
@@ -282,10 +307,13 @@ final class FileRegistry {
     entry.isPulling = false;
     if (bytes == null) {
       entry.retryNanos = scheduler.getNanos() + RETRY_DELAY_NANOS;
-      entry.file.setRecoverable(false);
+      entry.failureCount++;
+      entry.file.setRecoverable(
+          entry.failureCount < MAXIMUM_FAILURE_COUNT && !network.listPeers().isEmpty());
     } else if (entry.location == Location.NONE) {
       bytes.deleteFile();
     } else {
+      entry.failureCount = 0;
       entry.file.replaceBytes(bytes);
       entry.file.setRecoverable(true);
     }

@@ -1,16 +1,16 @@
 package dev.shunter.segments.replication;
 
-import dev.shunter.segments.table.TableRead;
-import dev.shunter.segments.table.VersionName;
-import dev.shunter.core.connector.TableState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
+import dev.shunter.core.connector.TableState;
 import dev.shunter.core.type.Type;
 import dev.shunter.segments.chunk.Constraint;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.table.TableRead;
+import dev.shunter.segments.table.VersionName;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -67,7 +67,12 @@ final class DemandBufferTest {
         new DemandBuffer(scheduler, 1, message -> messages.add((ReplicaMessage.Demand) message));
     TableRead read =
         new TableRead(
-            TABLE, new VersionName(0, 0), new TableState.Version(0), List.of(), List.of(), List.of());
+            TABLE,
+            new VersionName(0, 0),
+            new TableState.Version(0),
+            List.of(),
+            List.of(),
+            List.of());
 
     scheduler.runUntilIdle(() -> buffer.recordHit(new ReadRecord(read), 1000));
 

@@ -1,6 +1,7 @@
 package dev.shunter.segments.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.core.catalog.TableColumn;
@@ -13,7 +14,10 @@ import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Vector;
 import dev.shunter.segments.chunk.Chunk;
 import dev.shunter.segments.chunk.Constraint;
+import dev.shunter.segments.chunk.DataFile;
 import dev.shunter.segments.chunk.KeyRanges;
+import dev.shunter.segments.file.DamagedFileException;
+import dev.shunter.segments.file.StoredFile;
 import dev.shunter.segments.replication.ReadRecord;
 import dev.shunter.segments.replication.ReadTicket;
 import dev.shunter.segments.replication.Replica;
@@ -118,6 +122,21 @@ final class FeedCopyTest {
     assertThat(copy.isEmpty()).isTrue();
     loadRows(Region.WHOLE_TABLE, 1, _ -> "");
     assertThat(readStatus(1).listChunks()).hasSize(1);
+  }
+
+  @Test
+  void appliesChangesOnceAnUnreadableFileIsReplaced() {
+    loadRows(Region.WHOLE_TABLE, 1, _ -> "");
+    DataFile file = readStatus(1).listChunks().getFirst().chunk().getFile();
+    StoredFile bytes = file.getBytes();
+    file.evictBytes();
+    TableChanges changes = new TableChanges.Rows(List.of(createUpdate(0, 2)));
+    assertThatThrownBy(() -> applyChanges(1, changes)).isInstanceOf(DamagedFileException.class);
+
+    file.replaceBytes(bytes);
+    applyChanges(1, changes);
+
+    assertThat(countRows(2)).isEqualTo(1);
   }
 
   /** Decoded all at once, the rows would exceed the limit. Each is changed in two slices. */

@@ -244,9 +244,27 @@ final class FileExchangeTest {
           var _ = getFirstFile(publisher).getBytes().reportDamage("a test", null);
           addReplicas(2);
 
-          scheduler.pauseTask(5 * SECOND);
+          scheduler.pauseTask(15 * SECOND);
 
           assertThat(publisher.chunks.hasDamagedFile()).isTrue();
+        });
+  }
+
+  @Test
+  void repairsAFileFromAPeerThatIsBrieflyPaused() {
+    runScenario(
+        () -> {
+          addReplicas(1);
+          addFile();
+          replicas.getFirst().network.pauseFor(4 * SECOND);
+
+          var _ = getFirstFile(publisher).getBytes().reportDamage("a test", null);
+
+          for (int count = 0; count < 60; count++) {
+            scheduler.pauseTask(100 * MILLISECOND);
+            assertThat(publisher.chunks.hasDamagedFile()).isFalse();
+          }
+          assertHasAllRows(publisher);
         });
   }
 

@@ -9,7 +9,6 @@ import dev.shunter.executor.compiler.PlanCompiler.Compilation;
 import dev.shunter.executor.merge.StatementShape;
 import dev.shunter.segments.read.PlannedFragment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,6 @@ public final class ExecutablePlan {
   private final List<BackendWork> backendWork = new ArrayList<>();
   private final long[] prerequisiteMasks;
   private final int[] fragmentHashes;
-  private final int planHash;
   private final List<@Nullable StatementShape> shapes = new ArrayList<>();
 
   private final List<LocalFragment> localFragments = new ArrayList<>();
@@ -46,8 +44,6 @@ public final class ExecutablePlan {
     prerequisiteMasks = new long[Math.min(fragments.size(), Long.SIZE)];
     fragmentHashes =
         fragments.stream().mapToInt(fragment -> fragment.remote().fragment().hashCode()).toArray();
-    planHash =
-        31 * Arrays.hashCode(fragmentHashes) + plan.columns().hashCode() + compilation.nodeCount();
     TreeMap<String, List<Integer>> indexesByBackend = new TreeMap<>();
     for (int index = 0; index < fragments.size(); index++) {
       CompiledFragment fragment = fragments.get(index);
@@ -108,11 +104,6 @@ public final class ExecutablePlan {
           .add(localFragments.get(index).toPlannedFragment(fragment));
     }
     return fragmentsByBackend;
-  }
-
-  /** Returns a hash that stays the same when a search finds this plan again. */
-  int getPlanHash() {
-    return planHash;
   }
 
   long[] getPrerequisiteMasks() {

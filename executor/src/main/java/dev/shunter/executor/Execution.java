@@ -9,7 +9,6 @@ import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.WorkAccount;
-import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.Map;
 import java.util.Objects;
@@ -108,7 +107,7 @@ public final class Execution implements AutoCloseable {
    * @throws SqlException 53000 or HV00N, as {@link #run} would before its first statement
    */
   public void admitPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    new PlanRun(request, plan, controls, leases, createAccount(getFlow(plan))).admitRun();
+    new PlanRun(request, plan, controls, leases, createAccount()).admitRun();
   }
 
   /** Returns the measurements of the latest run, also while it runs. */
@@ -149,22 +148,16 @@ public final class Execution implements AutoCloseable {
     removeCancellationListener();
   }
 
-  private WorkAccount createAccount(CpuFlow flow) {
-    return new WorkAccount(cpu, request.user(), flow, resources, failure, request.deadlineNanos());
-  }
-
-  private CpuFlow getFlow(ExecutablePlan plan) {
-    return cpu.getFlow(request.user(), plan.getPlanHash());
+  private WorkAccount createAccount() {
+    return new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos());
   }
 
   private BatchSource runPlan(ExecutablePlan plan, IntFunction<FragmentControl> controls) {
-    CpuFlow flow = getFlow(plan);
-    WorkAccount account = createAccount(flow);
+    WorkAccount account = createAccount();
     PlanRun run = new PlanRun(request, plan, controls, leases, account);
     latestRun = run;
     return ResultBuffers.collectResult(
         account,
-        flow,
         request.resultByteLimit(),
         sink -> run.produceRows(request.context().withCancellation(failure), sink));
   }

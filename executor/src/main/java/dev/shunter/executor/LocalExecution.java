@@ -17,7 +17,6 @@ import dev.shunter.executor.runtime.RunContext;
 import dev.shunter.executor.runtime.Scope;
 import dev.shunter.executor.runtime.StopFlag;
 import dev.shunter.executor.runtime.WorkAccount;
-import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.segments.load.SegmentStore;
 import dev.shunter.segments.read.FragmentRead;
 import dev.shunter.segments.read.QueryReads;
@@ -87,16 +86,12 @@ public final class LocalExecution {
     CancellationToken failure = new CancellationToken();
     Consumer<SqlException> cancellationListener = failure::cancel;
     request.cancellation().addListener(cancellationListener);
-    CpuFlow flow = cpu.getFlow(request.user(), plan.hashCode());
     WorkAccount account =
-        new WorkAccount(cpu, request.user(), flow, resources, failure, request.deadlineNanos());
+        new WorkAccount(cpu, request.user(), resources, failure, request.deadlineNanos());
     account.limitWork(workLimitNanos, () -> new LocalPlanException(true));
     try {
       return ResultBuffers.collectResult(
-          account,
-          flow,
-          request.resultByteLimit(),
-          sink -> produceRows(read, ordered, account, sink));
+          account, request.resultByteLimit(), sink -> produceRows(read, ordered, account, sink));
     } catch (SqlException error) {
       // A backend may have the memory that this plan lacks.
       throw error.getState() == SqlState.OUT_OF_MEMORY ? new LocalPlanException(true) : error;

@@ -12,7 +12,6 @@ import dev.shunter.executor.merge.ShapeCache;
 import dev.shunter.executor.runtime.CpuSite;
 import dev.shunter.executor.runtime.TaskOptions;
 import dev.shunter.executor.runtime.WorkAccount;
-import dev.shunter.scheduler.queue.CpuFlow;
 import dev.shunter.scheduler.queue.UserShares;
 import dev.shunter.segments.load.SegmentStore;
 import java.util.function.Supplier;
@@ -52,14 +51,12 @@ public final class QueryExecutor {
   }
 
   public Execution createExecution(ExecutionRequest request) {
-    cpu.recordQueryStart();
     return new Execution(request, createResources(request.user()), cpu, store);
   }
 
   /** Creates a run that is abandoned when its work would exceed {@code workLimitNanos}. */
   public LocalExecution createLocalExecution(
       ExecutionRequest request, LocalPlan plan, long workLimitNanos) {
-    cpu.recordQueryStart();
     return new LocalExecution(
         request, plan, workLimitNanos, createResources(request.user()), cpu, store);
   }
@@ -90,8 +87,7 @@ public final class QueryExecutor {
    */
   public <T> T runMetered(
       String user, CancellationToken cancellation, long deadlineNanos, Supplier<T> action) {
-    return new WorkAccount(
-            cpu, user, new CpuFlow(), createResources(user), cancellation, deadlineNanos)
+    return new WorkAccount(cpu, user, createResources(user), cancellation, deadlineNanos)
         .runMetered(action);
   }
 

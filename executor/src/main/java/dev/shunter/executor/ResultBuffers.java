@@ -7,7 +7,6 @@ import dev.shunter.core.vector.BatchSource;
 import dev.shunter.executor.memory.BatchBuffer;
 import dev.shunter.executor.memory.QueryResources;
 import dev.shunter.executor.runtime.WorkAccount;
-import dev.shunter.scheduler.queue.CpuFlow;
 import java.util.function.Consumer;
 
 /** Collects the complete result of a run, in memory or on disk. */
@@ -17,17 +16,16 @@ final class ResultBuffers {
   private ResultBuffers() {}
 
   /**
-   * Runs {@code producer} as one execution of {@code flow}, and returns the rows that it produces.
+   * Runs {@code producer}, and returns the rows that it produces.
    *
    * @throws SqlException 54000 if they exceed {@code byteLimit}
    */
   static BatchSource collectResult(
-      WorkAccount account, CpuFlow flow, long byteLimit, Consumer<BatchSink> producer) {
+      WorkAccount account, long byteLimit, Consumer<BatchSink> producer) {
     QueryResources resources = account.getResources();
     BatchBuffer result =
         new BatchBuffer(
             resources, Math.min(MAXIMUM_MEMORY_BYTE_COUNT, resources.getMemoryLimit() / 4));
-    flow.startExecution();
     try {
       producer.accept(
           batch -> {
@@ -40,11 +38,9 @@ final class ResultBuffers {
             result.addBatch(batch);
           });
     } catch (RuntimeException | Error exception) {
-      flow.finishExecution(account.getUsedNanos(), false);
       result.close();
       throw exception;
     }
-    flow.finishExecution(account.getUsedNanos(), true);
     return result;
   }
 }

@@ -3,7 +3,6 @@ package dev.shunter.executor.runtime;
 import dev.shunter.core.concurrent.CancellationToken;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.executor.memory.QueryResources;
-import dev.shunter.scheduler.queue.CpuFlow;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkAccount {
   private final CpuSite site;
   private final String user;
-  private final CpuFlow flow;
   private final QueryResources resources;
   private final CancellationToken cancellation;
+  private final long startNanos = System.nanoTime();
   private final long deadlineNanos;
   private final CpuDelay delay;
   private final AtomicLong usedNanos = new AtomicLong();
@@ -35,7 +34,6 @@ public final class WorkAccount {
   public WorkAccount(
       CpuSite site,
       String user,
-      CpuFlow flow,
       QueryResources resources,
       CancellationToken cancellation,
       long deadlineNanos) {
@@ -44,7 +42,6 @@ public final class WorkAccount {
     this.cancellation = cancellation;
     this.deadlineNanos = deadlineNanos;
     this.user = user;
-    this.flow = flow;
     delay = new CpuDelay(site.getSlotCount());
   }
 
@@ -123,10 +120,6 @@ public final class WorkAccount {
     return usedNanos.addAndGet(nanos) > ThreadMeter.SLICE_NANOS || hasQueued.get();
   }
 
-  public long getUsedNanos() {
-    return usedNanos.get();
-  }
-
   void addUsedNanos(long nanos) {
     usedNanos.addAndGet(nanos);
   }
@@ -140,7 +133,7 @@ public final class WorkAccount {
     pendingGrants.add(grant);
     try {
       cancellation.throwIfCancelled();
-      site.renewSlot(user, flow.updateSize(usedNanos.get()), grant);
+      site.renewSlot(user, startNanos, usedNanos.get(), grant);
     } finally {
       pendingGrants.remove(grant);
     }

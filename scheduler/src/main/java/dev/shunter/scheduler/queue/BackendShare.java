@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps one queue's limits in line with its own demand and its peers' reports. Not thread-safe. */
 final class BackendShare {
   private record Inputs(
-      Report demand, List<Report> peerReports, int memberCount, int limit, int concurrency) {}
+      SiteDemand demand, List<Report> peerReports, int memberCount, int limit, int concurrency) {}
 
   private final String member;
   private final SiteQueue queue;
@@ -26,7 +26,7 @@ final class BackendShare {
     this.member = member;
     this.queue = queue;
     fairLimits = queue.getLimits();
-    reportsByVersion.put(0L, Report.create(member, 0, 0));
+    reportsByVersion.put(0L, Report.create(member, 0, SiteDemand.NONE));
   }
 
   /**
@@ -41,33 +41,35 @@ final class BackendShare {
       int connectionLimit,
       int concurrency,
       boolean isNewPeriod) {
-    int desiredCount =
-        Math.max(
-            queue.takePeakDemand(),
-            isNewPeriod || inputs == null ? 0 : inputs.demand.connections().desiredCount());
-    Report demand = Report.create(member, 0, desiredCount);
+    SiteDemand demand =
+        queue
+            .takePeakDemand()
+            .retainPeak(isNewPeriod || inputs == null ? SiteDemand.NONE : inputs.demand);
     Inputs newInputs = new Inputs(demand, peerReports, memberCount, connectionLimit, concurrency);
     if (!newInputs.equals(inputs)) {
       inputs = newInputs;
       List<Report> reports = new ArrayList<>(peerReports);
-      reports.add(demand);
+      Report own = Report.create(member, 0, demand);
+      reports.add(own);
       fairLimits =
-          LeaseAllocation.computeLimits(demand, reports, memberCount, connectionLimit, concurrency);
+          LeaseAllocation.computeLimits(own, reports, memberCount, connectionLimit, concurrency);
     }
     queue.setLimits(
         new QueueLimits(
             Math.clamp(
-                getLowestReported(SlotDemand::claimedCount),
+                getLowestReported(report -> report.connections().claimedCount()),
                 LeaseAllocation.getGuaranteedCount(memberCount, connectionLimit),
                 fairLimits.connectionCount()),
             // A start cannot be undone, so demand that some peer does not know yet gains nothing.
             Math.clamp(
-                getLowestReported(SlotDemand::desiredCount),
+                getLowestReported(Report::longLoad),
                 Math.ceilDiv(concurrency, memberCount),
                 fairLimits.concurrency()),
-            fairLimits.hasReserve()));
+            fairLimits.hasReserve(),
+            fairLimits.upkeepCount(),
+            concurrency));
     int claimedCount = Math.max(fairLimits.connectionCount(), queue.getCommittedCount());
-    return Report.create(member, claimedCount, desiredCount);
+    return Report.create(member, claimedCount, demand);
   }
 
   void recordReport(long version, Report report) {
@@ -81,11 +83,7 @@ final class BackendShare {
     }
   }
 
-  private int getLowestReported(ToIntFunction<SlotDemand> getCount) {
-    return reportsByVersion.values().stream()
-        .map(Report::connections)
-        .mapToInt(getCount)
-        .min()
-        .orElseThrow();
+  private int getLowestReported(ToIntFunction<Report> getCount) {
+    return reportsByVersion.values().stream().mapToInt(getCount).min().orElseThrow();
   }
 }

@@ -1,8 +1,10 @@
 package dev.shunter.scheduler.queue;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Divides a backend's connections and concurrency by the members' latest reports. Each member
@@ -11,13 +13,24 @@ import java.util.function.IntBinaryOperator;
 public final class LeaseAllocation {
   /**
    * One member's use of one backend. Only members of earlier releases read {@code longSlots} and
-   * {@code longTicket}, and they require both.
+   * {@code longTicket}, and they require both. They send neither {@code longLoad} nor {@code
+   * upkeepCount}, which {@link SiteDemand} defines, and ignore them.
    */
   public record Report(
-      String member, SlotDemand connections, SlotDemand longSlots, long longTicket) {
-    static Report create(String member, int claimedCount, int desiredCount) {
+      String member,
+      SlotDemand connections,
+      SlotDemand longSlots,
+      long longTicket,
+      int longLoad,
+      int upkeepCount) {
+    static Report create(String member, int claimedCount, SiteDemand demand) {
       return new Report(
-          member, new SlotDemand(claimedCount, desiredCount), new SlotDemand(0, 0), Long.MAX_VALUE);
+          member,
+          new SlotDemand(claimedCount, demand.connectionCount()),
+          new SlotDemand(0, 0),
+          Long.MAX_VALUE,
+          demand.longLoad(),
+          demand.upkeepCount());
     }
   }
 
@@ -38,15 +51,35 @@ public final class LeaseAllocation {
             : 0;
     List<Report> byName = reports.stream().sorted(Comparator.comparing(Report::member)).toList();
     int ownIndex = byName.indexOf(own);
+    int[] upkeepCounts =
+        computeUpkeepShares(
+            byName, Math.clamp(sharedCount - guaranteedCount * byName.size(), 0, sharedCount / 4));
+    int[] statementDemands = new int[byName.size()];
+    Arrays.setAll(
+        statementDemands,
+        index ->
+            Math.max(
+                guaranteedCount,
+                byName.get(index).connections().desiredCount() - upkeepCounts[index]));
+    int statementCount =
+        computeShares(statementDemands, sharedCount - IntStream.of(upkeepCounts).sum())[ownIndex];
     int connectionCount =
         Math.min(
-            computeShares(byName, guaranteedCount, sharedCount)[ownIndex],
-            sharedCount - sumOtherClaims(own, reports));
-    int ownConcurrency = computeShares(byName, 0, concurrency)[ownIndex];
+            upkeepCounts[ownIndex] + statementCount, sharedCount - sumOtherClaims(own, reports));
+    int ownConcurrency =
+        computeShares(byName.stream().mapToInt(Report::longLoad).toArray(), concurrency)[ownIndex];
     return new QueueLimits(
         Math.max(guaranteedCount, connectionCount),
         Math.max(Math.ceilDiv(concurrency, memberCount), ownConcurrency),
-        guaranteedCount > 1);
+        guaranteedCount > 1,
+        upkeepCounts[ownIndex],
+        concurrency);
+  }
+
+  /** One member keeps the copies of all, so its upkeep precedes the division of the connections. */
+  private static int[] computeUpkeepShares(List<Report> reports, int totalCount) {
+    int[] demands = reports.stream().mapToInt(Report::upkeepCount).toArray();
+    return IntStream.of(demands).sum() <= totalCount ? demands : computeShares(demands, totalCount);
   }
 
   /** Returns the connections that a member may use without any message. */
@@ -62,13 +95,9 @@ public final class LeaseAllocation {
   /**
    * Caps the demands at a common level, or raises them to one if there is a surplus.
    *
-   * @param reports in the order in which they get the remainder of the division
+   * @param demands in the order in which they get the remainder of the division
    */
-  private static int[] computeShares(List<Report> reports, int minimumCount, int totalCount) {
-    int[] demands =
-        reports.stream()
-            .mapToInt(report -> Math.max(minimumCount, report.connections().desiredCount()))
-            .toArray();
+  private static int[] computeShares(int[] demands, int totalCount) {
     boolean hasSurplus = sumShares(demands, Math::max, 0) < totalCount;
     IntBinaryOperator applyLevel = hasSurplus ? Math::max : Math::min;
     int level = 0;

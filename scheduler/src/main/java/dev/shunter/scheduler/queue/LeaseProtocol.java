@@ -115,6 +115,6 @@ public final class LeaseProtocol {
       return report;
     }
     int equalShare = site.connectionLimit / memberCount;
-    return Report.create(peer, equalShare, equalShare);
+    return Report.create(peer, equalShare, new SiteDemand(equalShare, 0, 0));
   }
 }

@@ -47,11 +47,12 @@ public final class SiteQueue {
   private final List<Slot> grantedSlots = new ArrayList<>();
   private volatile QueueLimits limits;
   private UserShares shares = new UserShares();
-  private int shareSum;
   private int activeCount;
   private int queuedCount;
   private int queuedQueryCount;
   private int peakDesiredCount;
+  private int upkeepCount;
+  private int peakUpkeepCount;
   private long grantCount;
   private boolean isEvaluationScheduled;
 
@@ -115,21 +116,26 @@ public final class SiteQueue {
     return queuedCount;
   }
 
-  /**
-   * Returns the present weighted demand, or the most connections that were needed at once since the
-   * last call if that is more.
-   */
-  synchronized int takePeakDemand() {
+  /** Returns the present demand, or the highest one since the last call if that is more. */
+  synchronized SiteDemand takePeakDemand() {
     long nowNanos = clock.getAsLong();
-    int load = 0;
+    int longCount = 0;
+    int unreservedCount = queuedCount;
     for (Slot slot : grantedSlots) {
-      load += slot.connectionCount * StartRule.getWeight(slot.getSizeNanos(nowNanos));
+      long sizeNanos = slot.getSizeNanos(nowNanos);
+      longCount += sizeNanos >= SlotRequest.LONG_NANOS ? slot.connectionCount : 0;
+      unreservedCount += slot.mayUseReserve(sizeNanos) ? 0 : slot.connectionCount;
     }
     for (UserQueue user : users.values()) {
-      load += user.sumWaitingLoad(nowNanos);
+      longCount += user.countLongWaiters(nowNanos);
     }
-    int demand = Math.max(peakDesiredCount, load);
+    SiteDemand demand =
+        new SiteDemand(
+            Math.max(peakDesiredCount, QueueLimits.addReserve(unreservedCount)),
+            longCount * StartRule.LONG_WEIGHT,
+            peakUpkeepCount);
     peakDesiredCount = activeCount + queuedCount;
+    peakUpkeepCount = upkeepCount;
     return demand;
   }
 
@@ -200,6 +206,7 @@ public final class SiteQueue {
       grantWaiters();
     }
     peakDesiredCount = Math.max(peakDesiredCount, activeCount + queuedCount);
+    peakUpkeepCount = Math.max(peakUpkeepCount, upkeepCount);
     return slot;
   }
 
@@ -314,17 +321,17 @@ public final class SiteQueue {
 
   private Slot addWaiter(SlotRequest request, CompletableFuture<Boolean> grant) {
     UserQueue user = users.computeIfAbsent(request.user(), _ -> new UserQueue());
-    int share = shares.getShare(request.user());
-    shareSum += share - user.share;
-    user.share = share;
+    user.share = shares.getShare(request.user());
     if (user.getWaitingFlowCount() == 0) {
       user.lastGrantIndex = grantCount++;
+      user.waitingSinceNanos = clock.getAsLong();
     }
     Slot slot =
         new Slot(request, clock.getAsLong(), grant, user, flows.retainFlow(request.flowKey()));
     user.addWaiter(slot);
     queuedCount++;
     queuedQueryCount++;
+    upkeepCount += request.isUpkeep() ? 1 : 0;
     return slot;
   }
 
@@ -352,13 +359,13 @@ public final class SiteQueue {
         addConnections(slot, -slot.connectionCount);
       }
     }
+    upkeepCount -= slot.request.isUpkeep() ? 1 : 0;
     flows.releaseFlow(slot.request.flowKey(), slot.flow);
     if (slot.user.grantedCount + slot.user.getWaitingFlowCount() == 0) {
       users.remove(slot.request.user());
-      shareSum -= slot.user.share;
     }
     checkState(
-        !users.isEmpty() || (activeCount | queuedCount | queuedQueryCount | shareSum) == 0,
+        !users.isEmpty() || (activeCount | queuedCount | queuedQueryCount | upkeepCount) == 0,
         "the queue of %s has no request, but a counter is not 0",
         siteName);
   }
@@ -413,8 +420,21 @@ public final class SiteQueue {
     if (waiter.request.isUpkeep() && UpkeepRule.hasPriority(grantedSlots, limits, nowNanos)) {
       return StartRule.hasConnection(waiter, grantedSlots, limits, nowNanos);
     }
-    return rule.canStart(waiter, grantedSlots, limits, shareSum, nowNanos)
+    return StartRule.hasConnection(waiter, grantedSlots, limits, nowNanos)
+        && (rule.isWithinConcurrency(waiter, grantedSlots, limits, nowNanos)
+            || isBelowShare(waiter.user, nowNanos))
         && !upkeep.keepsLastConnection(grantedSlots, limits, nowNanos);
+  }
+
+  /** The cores that long statements leave to a saturating user would exceed that user's share. */
+  private boolean isBelowShare(UserQueue user, long nowNanos) {
+    for (UserQueue other : users.values()) {
+      if (other.grantedCount / other.share > user.grantedCount / user.share
+          && other.isSaturating(nowNanos)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void grantSlot(Slot slot, long nowNanos) {

@@ -68,6 +68,10 @@ public final class Slot {
     return sizeNanos > StartRule.SIZE_RATIO * request.estimateNanos();
   }
 
+  boolean mayUseReserve(long sizeNanos) {
+    return !request.isHeld() && isShort(sizeNanos);
+  }
+
   /** Tests whether a statement of this slot is likely to end soon. */
   boolean isShort(long sizeNanos) {
     return sizeNanos < SlotRequest.LONG_NANOS && (request.isUpkeep() || !isOverdue(sizeNanos));

@@ -6,15 +6,17 @@ import java.util.Arrays;
 import java.util.Collection;
 
 /**
- * Decides whether a waiter may start: a connection must be free, and fewer than {@code concurrency}
- * running statements may be at most {@link #SIZE_RATIO} times its size. A statement thus never
- * waits for much larger ones. See journal/size-queue.md. Not thread-safe.
+ * Decides whether a waiter may start: a connection must be free, and statements of a similar size
+ * must not keep the backend busy already. See journal/idle-capacity.md. Not thread-safe.
  */
 final class StartRule {
   static final int SIZE_RATIO = 4;
 
-  /** What a long statement counts as, so that short ones find idle cores. */
-  private static final int LONG_WEIGHT = 5;
+  /** What a long statement counts as, so that short ones find about half of the cores idle. */
+  static final int LONG_WEIGHT = 3;
+
+  /** The concurrency of statements under a second, which also spend time outside the backend. */
+  private static final int MINIMUM_SHORT_CONCURRENCY = 18;
 
   /** A statement of this size counts as two, since it uses a core for nearly all of its time. */
   private static final long MEDIUM_NANOS = LONG_NANOS / 10;
@@ -46,42 +48,36 @@ final class StartRule {
   }
 
   /**
-   * Applies the rule. Two exceptions keep much smaller statements from starving a waiter: those of
-   * other users do not count within its user's share, and none count once it has waited for its
-   * size, at most a second, while no statement of a similar size runs.
-   *
-   * @param shareSum the sum of the shares of the users that have slots or wait
+   * A waiter waits neither for much larger statements, nor for much smaller ones of under a second.
+   * So that smaller long ones cannot starve it, it starts after a second if no similar one runs.
    */
-  boolean canStart(
-      Slot waiter, Collection<Slot> grantedSlots, QueueLimits limits, int shareSum, long nowNanos) {
+  boolean isWithinConcurrency(
+      Slot waiter, Collection<Slot> grantedSlots, QueueLimits limits, long nowNanos) {
     long sizeNanos = waiter.getSizeNanos(nowNanos);
-    int similarLoad = 0;
-    int ownSmallerLoad = 0;
-    int otherSmallerLoad = 0;
+    long leastNanos = Math.max(networkBoundNanos, Math.min(sizeNanos / SIZE_RATIO, LONG_NANOS));
+    // Scans that slow each other down must not let more of them in.
+    long greatestNanos =
+        sizeNanos * SIZE_RATIO * (sizeNanos < SIZE_RATIO * LONG_NANOS ? 1 : SIZE_RATIO);
+    int load = 0;
+    boolean isSimilarSlotRunning = false;
     for (Slot slot : grantedSlots) {
       long slotSizeNanos = slot.getSizeNanos(nowNanos);
       // The owner of an idle slot may be waiting for a request that is not held.
-      if (slotSizeNanos < networkBoundNanos
-          || slotSizeNanos > SIZE_RATIO * sizeNanos
-          || !(slot.isRunning() || waiter.request.isHeld())) {
-        continue;
-      }
-      int load = slot.connectionCount * getWeight(slotSizeNanos);
-      if (SIZE_RATIO * slotSizeNanos >= Math.min(sizeNanos, SIZE_RATIO * LONG_NANOS)) {
-        similarLoad += load;
-      } else if (slot.user.equals(waiter.user)) {
-        ownSmallerLoad += load;
-      } else {
-        otherSmallerLoad += load;
+      if (slotSizeNanos >= leastNanos
+          && slotSizeNanos <= greatestNanos
+          && (slot.isRunning() || waiter.request.isHeld())) {
+        load += slot.connectionCount * getWeight(slotSizeNanos);
+        isSimilarSlotRunning |=
+            slotSizeNanos >= Math.min(sizeNanos / SIZE_RATIO, SIZE_RATIO * LONG_NANOS);
       }
     }
-    long ownLoad = (long) similarLoad + ownSmallerLoad;
-    boolean isWithinConcurrency =
-        ownLoad + otherSmallerLoad < limits.concurrency()
-            || ownLoad * shareSum < (long) limits.concurrency() * waiter.user.share
-            || (similarLoad == 0
-                && nowNanos - waiter.arrivalNanos >= Math.min(sizeNanos, LONG_NANOS));
-    return isWithinConcurrency && hasConnection(waiter, grantedSlots, limits, nowNanos);
+    // A lease changes too slowly for statements under a second, so their limit is not divided.
+    int concurrency =
+        sizeNanos < LONG_NANOS
+            ? Math.max(MINIMUM_SHORT_CONCURRENCY, limits.clusterConcurrency())
+            : limits.concurrency();
+    return load < concurrency
+        || (!isSimilarSlotRunning && nowNanos - waiter.arrivalNanos >= LONG_NANOS);
   }
 
   /**
@@ -97,7 +93,7 @@ final class StartRule {
     for (Slot slot : grantedSlots) {
       usedCount += slot.connectionCount;
       heldCount += slot.request.isHeld() ? slot.connectionCount : 0;
-      if (slot.request.isHeld() || !slot.isShort(slot.getSizeNanos(nowNanos))) {
+      if (!slot.mayUseReserve(slot.getSizeNanos(nowNanos))) {
         unreservedCount += slot.connectionCount;
         isUnreservedSlotRunning |= slot.isRunning();
       }
@@ -134,7 +130,7 @@ final class StartRule {
     return nowNanos - shortWorkNanos[shortWorkIndex] < LONG_NANOS;
   }
 
-  static int getWeight(long sizeNanos) {
+  private static int getWeight(long sizeNanos) {
     return sizeNanos >= LONG_NANOS ? LONG_WEIGHT : sizeNanos >= MEDIUM_NANOS ? 2 : 1;
   }
 }

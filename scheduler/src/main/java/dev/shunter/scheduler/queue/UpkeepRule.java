@@ -22,12 +22,12 @@ final class UpkeepRule {
   }
 
   /**
-   * Tests whether upkeep goes first, whatever the concurrency. It does in as many slots as are
-   * reserved for short statements, and long loads do not count.
+   * Tests whether upkeep goes first, whatever the concurrency. It does in as many slots as were
+   * leased for it or are reserved for short statements, and long loads do not count.
    */
   static boolean hasPriority(Collection<Slot> grantedSlots, QueueLimits limits, long nowNanos) {
     return grantedSlots.stream().filter(slot -> isRecentUpkeep(slot, nowNanos)).count()
-        < limits.connectionCount() - limits.getUnreservedCount();
+        < Math.max(limits.upkeepCount(), limits.connectionCount() - limits.getUnreservedCount());
   }
 
   /**

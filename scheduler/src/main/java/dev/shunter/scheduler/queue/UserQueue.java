@@ -25,6 +25,17 @@ final class UserQueue {
   /** The site's number of grants at this user's last grant, or when it began to wait. */
   long lastGrantIndex;
 
+  /** The time since which the user has had a waiter without a break. */
+  long waitingSinceNanos;
+
+  /** Tests whether the user's short statements have been short of connections for a second. */
+  boolean isSaturating(long nowNanos) {
+    return nowNanos - waitingSinceNanos >= SlotRequest.LONG_NANOS
+        && waitersByFlow.values().stream()
+            .anyMatch(
+                waiters -> waiters.getFirst().getSizeNanos(nowNanos) < SlotRequest.LONG_NANOS);
+  }
+
   int getWaitingFlowCount() {
     return waitersByFlow.size();
   }
@@ -34,11 +45,10 @@ final class UserQueue {
     return waiters == null ? List.of() : waiters;
   }
 
-  int sumWaitingLoad(long nowNanos) {
+  int countLongWaiters(long nowNanos) {
     return waitersByFlow.values().stream()
-        .mapToInt(
-            waiters ->
-                waiters.size() * StartRule.getWeight(waiters.getFirst().getSizeNanos(nowNanos)))
+        .filter(waiters -> waiters.getFirst().getSizeNanos(nowNanos) >= SlotRequest.LONG_NANOS)
+        .mapToInt(ArrayDeque::size)
         .sum();
   }
 

@@ -22,6 +22,7 @@ class LeaseProtocolTest {
   private final List<LeaseProtocol> members = new ArrayList<>();
   private final List<Runnable> deliveries = new ArrayList<>();
   private long nextFlowKey;
+  private long estimateNanos;
   private int concurrency = CONNECTION_LIMIT;
 
   private void startMembers(int memberCount) {
@@ -65,7 +66,7 @@ class LeaseProtocolTest {
 
   private Slot enqueue(SiteQueue queue) {
     return queue.enqueue(
-        new SlotRequest("user", nextFlowKey++, 0, false), new CompletableFuture<>());
+        new SlotRequest("user", nextFlowKey++, estimateNanos, false), new CompletableFuture<>());
   }
 
   @ParameterizedTest
@@ -110,10 +111,13 @@ class LeaseProtocolTest {
   @ValueSource(ints = {3, 9, 48})
   void concurrencyFollowsTheDemand(int memberCount) {
     concurrency = 9;
+    estimateNanos = SlotRequest.LONG_NANOS;
     startMembers(memberCount);
     List<Slot> slots = Stream.generate(() -> enqueue(queues.getFirst())).limit(20).toList();
     exchangeReports();
-    assertThat(queues.getFirst().getActiveCount()).isEqualTo(concurrency);
+    assertThat(queues.getFirst().getLimits().concurrency()).isEqualTo(concurrency);
+    assertThat(queues.getFirst().getActiveCount())
+        .isEqualTo(Math.ceilDiv(concurrency, StartRule.LONG_WEIGHT));
     queues.forEach(queue -> slots.forEach(_ -> enqueue(queue)));
     exchangeReports();
     assertThat(queues)

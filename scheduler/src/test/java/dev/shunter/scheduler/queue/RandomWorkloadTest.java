@@ -180,14 +180,17 @@ class RandomWorkloadTest {
       for (Slot slot : granted) {
         long slotNanos = slot.getSizeNanos(nowNanos);
         // LIM34: the weights of docs/load.md.
-        int weight = slotNanos < 1e8 ? 1 : slotNanos < 1e9 ? 2 : 5;
-        load += slotNanos <= 4 * sizeNanos ? weight * slot.connectionCount : 0;
+        int weight = slotNanos < 1e8 ? 1 : slotNanos < 1e9 ? 2 : 3;
+        load +=
+            slotNanos <= (sizeNanos < 4e9 ? 4 : 16) * sizeNanos ? weight * slot.connectionCount : 0;
       }
       int connectionCount =
           waiter.isShort(sizeNanos) && !waiter.request.isHeld()
               ? limits.connectionCount()
               : limits.getUnreservedCount();
-      assertThat(load >= limits.concurrency() || site.queue.getActiveCount() >= connectionCount)
+      assertThat(
+              load >= (sizeNanos < 1e9 ? 18 : limits.concurrency())
+                  || site.queue.getActiveCount() >= connectionCount)
           .as(() -> "a cause of the wait of " + waiter.request)
           .isTrue();
     }

@@ -47,10 +47,9 @@ class UpkeepRuleTest {
 
   @Test
   void ignoresTheConcurrencyOnlyWithinItsReserve() {
-    SiteQueue queue = timer.createQueue(new QueueLimits(8, 2, true));
-    assertThat(acquireAll(queue, STATEMENT)).hasSize(2);
-
-    assertThat(acquireAll(queue, UPKEEP)).hasSize(2);
+    SiteQueue queue = timer.createQueue(new QueueLimits(8, 2 * StartRule.LONG_WEIGHT, true));
+    assertThat(acquireAll(queue, makeLong(STATEMENT))).hasSize(2);
+    assertThat(acquireAll(queue, makeLong(UPKEEP))).hasSize(2);
   }
 
   @Test
@@ -68,10 +67,16 @@ class UpkeepRuleTest {
     assertThat(statementGrant).isNotDone();
   }
 
+  private static SlotRequest makeLong(SlotRequest request) {
+    return new SlotRequest(request.user(), request.flowKey(), SlotRequest.LONG_NANOS, false);
+  }
+
   /** Each request has its own flow, since a flow's second unmeasured one counts as long. */
   private static List<Slot> acquireAll(SiteQueue queue, SlotRequest request) {
     return LongStream.range(100, 200)
-        .mapToObj(flowKey -> new SlotRequest(request.user(), flowKey, 0, request.isHeld()))
+        .mapToObj(
+            flowKey ->
+                new SlotRequest(request.user(), flowKey, request.estimateNanos(), request.isHeld()))
         .map(queue::tryAcquire)
         .takeWhile(Objects::nonNull)
         .toList();

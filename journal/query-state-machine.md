@@ -73,7 +73,9 @@ The barrier now counts as the plan's work: it is accepted within the limit of wo
 A wait in a backend's queue counts only while no other is open, as it did in `execution_ms`, on which the check of P3 relies.
 
 Rejected by reasoning: the sum of the tasks' times, which exceeds the elapsed time, and the exact critical path, which needs the dependencies between operators.
-The price is that operators count for nothing while another branch waits for a statement. A connection that a driver opens inside its first statement counts as that statement.
+The price is that operators count for nothing while another branch waits for a statement. A connection counts as such where the statement's own thread opens it through `Endpoint`; those of MongoDB, the lake and parallel ranges count as their statement.
+
+In a profile of one planner at 2,700 joins/s on copies, `QueryTimes` had 61 of 5,187 samples of 2 ms: about 2 µs per query.
 
 ## Tasks
 

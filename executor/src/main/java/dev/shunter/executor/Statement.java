@@ -226,7 +226,9 @@ final class Statement implements BatchSink, AutoCloseable {
     boolean isComplete = false;
     long startNanos = System.nanoTime();
     try {
-      session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this);
+      backendWait.runAsCurrent(
+          () ->
+              session.executeFragment(fragment.getFragment().remote().prepared(), arguments, this));
       long endNanos = System.nanoTime();
       isComplete = true;
       lease.getBackend().recordResponse(endNanos);

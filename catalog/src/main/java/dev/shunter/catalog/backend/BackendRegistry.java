@@ -60,7 +60,7 @@ public final class BackendRegistry implements BackendDirectory, AutoCloseable {
   private final PeriodicTask scheduler = new PeriodicTask("backend-availability");
   private final PeriodicTask schemaCommitTask = new PeriodicTask("declared-schemas");
   private final long creationNanos = System.nanoTime();
-  private final PauseDetector pauses = new PauseDetector(creationNanos);
+  final PauseDetector pauses = new PauseDetector(creationNanos);
 
   /** Not in service. One outlives a rejected reload only to finish a slow first discovery. */
   private final List<ManagedBackend> candidates = new CopyOnWriteArrayList<>();

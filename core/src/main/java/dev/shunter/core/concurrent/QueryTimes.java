@@ -65,6 +65,19 @@ public final class QueryTimes {
       }
     }
 
+    /** Runs {@code action}, in which {@link #startConnecting} changes this wait. */
+    public void runAsCurrent(Runnable action) {
+      ScopedValue.where(CURRENT_WAIT, this).run(action);
+    }
+
+    private Interlude startInterlude(Activity activity) {
+      synchronized (QueryTimes.this) {
+        Activity previous = account == null ? null : account.activity;
+        setActivity(activity);
+        return () -> setActivity(previous);
+      }
+    }
+
     @Override
     public void close() {
       synchronized (QueryTimes.this) {
@@ -72,6 +85,12 @@ public final class QueryTimes {
         setActivity(null);
       }
     }
+  }
+
+  /** Ends a change of a wait's activity. */
+  public interface Interlude extends AutoCloseable {
+    @Override
+    void close();
   }
 
   private static final class Account {
@@ -85,6 +104,8 @@ public final class QueryTimes {
       this.backend = backend;
     }
   }
+
+  private static final ScopedValue<Wait> CURRENT_WAIT = ScopedValue.newInstance();
 
   private final LongSupplier clock;
   private final List<Account> accounts = new ArrayList<>();
@@ -101,6 +122,16 @@ public final class QueryTimes {
     this.clock = clock;
     updateNanos = arrivalNanos;
     phase = getAccount(Activity.PLANNING, null);
+  }
+
+  /**
+   * Counts the time until the result is closed as {@link Activity#CONNECTION}, if this thread runs
+   * a statement.
+   */
+  public static Interlude startConnecting() {
+    return CURRENT_WAIT.isBound()
+        ? CURRENT_WAIT.get().startInterlude(Activity.CONNECTION)
+        : () -> {};
   }
 
   public synchronized void startPhase(Activity activity) {

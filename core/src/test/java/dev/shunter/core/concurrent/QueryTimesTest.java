@@ -48,6 +48,22 @@ class QueryTimesTest {
         .containsExactly("planning=5", "backend_queue:sales=30", "statement:lake=10");
   }
 
+  @Test
+  void connectingInterruptsTheThreadsOwnStatement() {
+    Runnable connect =
+        () -> {
+          try (var _ = QueryTimes.startConnecting()) {
+            nowNanos += 7;
+          }
+          nowNanos += 2;
+        };
+    connect.run();
+    times.startWait(Activity.STATEMENT, "sales").runAsCurrent(connect);
+
+    assertThat(formatParts(times.listParts()))
+        .containsExactly("planning=14", "connection:sales=7", "statement:sales=2");
+  }
+
   /** A shared statement can start after a member has left it. */
   @Test
   void closedWaitStaysClosed() {

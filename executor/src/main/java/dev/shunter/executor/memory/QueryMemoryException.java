@@ -5,7 +5,7 @@ import dev.shunter.core.error.SqlState;
 
 /** An operator lacks memory for state that cannot spill. Another plan may not need that state. */
 public final class QueryMemoryException extends SqlException {
-  QueryMemoryException(String message) {
+  public QueryMemoryException(String message) {
     super(SqlState.OUT_OF_MEMORY, message);
   }
 }

@@ -36,6 +36,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -70,6 +71,11 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
 
   /** Each runs once, on a query's thread, before it requests a read index for a filtered scan. */
   final Queue<Runnable> readIndexActions = new ConcurrentLinkedQueue<>();
+
+  /**
+   * The row counts that a client's sessions see instead, as after a write that no barrier has read.
+   */
+  final Map<String, Long> newerRowCounts = new ConcurrentHashMap<>();
 
   /** Runs before each scan, and may block. */
   volatile Runnable scanListener = () -> {};
@@ -166,7 +172,13 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
 
   @Override
   public StateSession openSession(SessionOptions options, List<Table> tables) {
-    Map<String, Long> snapshot = Map.copyOf(rowCounts);
+    // Probes and loads have shorter timeouts than a test's connection.
+    boolean servesClient =
+        options.deadlineNanos() - System.nanoTime() > Duration.ofHours(1).toNanos();
+    Map<String, Long> snapshot = new HashMap<>(rowCounts);
+    if (servesClient) {
+      snapshot.putAll(newerRowCounts);
+    }
     return new StateSession() {
       @Override
       public void executeFragment(
@@ -186,9 +198,7 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
 
       @Override
       public void verifySnapshot() {
-        // Probes and loads have shorter timeouts than a test's connection.
-        if (options.deadlineNanos() - System.nanoTime() > Duration.ofHours(1).toNanos()
-            && verifications.poll() instanceof Runnable verification) {
+        if (servesClient && verifications.poll() instanceof Runnable verification) {
           verification.run();
         }
       }

@@ -7,6 +7,7 @@ import dev.shunter.connector.sql.RowCollector;
 import dev.shunter.connector.sql.SqlText;
 import dev.shunter.connector.sql.network.BackendConnection;
 import dev.shunter.connector.sql.network.Endpoint;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.concurrent.Timeouts;
 import dev.shunter.core.type.Type;
 import dev.shunter.core.vector.Batch;
@@ -152,9 +153,14 @@ final class WireConnection extends BackendConnection {
    * #waitForServer}.
    */
   void ensureOpened(int connectTimeoutMillis, Runnable onWait) throws IOException {
-    if (isOpened()) {
-      return;
+    if (!isOpened()) {
+      try (var _ = QueryTimes.startConnecting()) {
+        openConnection(connectTimeoutMillis, onWait);
+      }
     }
+  }
+
+  private void openConnection(int connectTimeoutMillis, Runnable onWait) throws IOException {
     Socket channel = connectSocket(login.endpoint(), socket, connectTimeoutMillis);
     reader = new MessageReader(channel.getInputStream());
     output = channel.getOutputStream();

@@ -1,6 +1,7 @@
 package dev.shunter.connector.sql.network;
 
 import dev.shunter.connector.sql.network.TlsConfiguration.Mode;
+import dev.shunter.core.concurrent.QueryTimes;
 import dev.shunter.core.connector.TlsTrust;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -75,7 +76,9 @@ public final class Endpoint {
     socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
     socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
     socket.setSoTimeout(timeoutMillis);
-    socket.connect(new InetSocketAddress(host, port), timeoutMillis);
+    try (var _ = QueryTimes.startConnecting()) {
+      socket.connect(new InetSocketAddress(host, port), timeoutMillis);
+    }
   }
 
   /** Performs the TLS handshake on a connected socket; returns it unchanged if TLS is off. */
@@ -84,7 +87,9 @@ public final class Endpoint {
       return socket;
     }
     SSLSocket secured = createTlsSocket(socket);
-    secured.startHandshake();
+    try (var _ = QueryTimes.startConnecting()) {
+      secured.startHandshake();
+    }
     return secured;
   }
 

@@ -247,8 +247,9 @@ public final class QueryReads implements AutoCloseable {
         isAnswered &= getBackend(scan).isAnswered();
       }
     }
-    return !isAnswered
-        && (!isCertainlyCovered || !fragment.expectsHit() || checksRightsEarly(fragment));
+    // A local plan has no statement that could be cheaper, so it is a hit whenever it is covered.
+    boolean expectsHit = fragment.expectsHit() || options.localWorkLimitNanos() > 0;
+    return !isAnswered && (!isCertainlyCovered || !expectsHit || checksRightsEarly(fragment));
   }
 
   private boolean checksRightsEarly(FragmentScans fragment) {

@@ -41,4 +41,5 @@ It was built in the simulation only, by the commit "Simulate rescues beside an o
 
 Rescues recover worse, also with permits: the stalled statements keep the workers that their rescues need. So fallbacks stay, and with them `RecentTimeouts` and `FallbackSchedule`.
 Pairs cost a few late reports, mostly without permits, since a rare class then keeps its stalled incumbent and relies on its planner's recent timeouts.
+The remaining collapse is one of capacity: in that seed the backend has a backlog before the stall, and the fallbacks need 12.2 of its 12 workers.
 None of this was measured on real processes.

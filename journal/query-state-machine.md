@@ -81,3 +81,10 @@ In a profile of one planner at 2,700 joins/s on copies, `QueryTimes` had 61 of 5
 
 `QueryTasks` meters, cancels and joins the counts and the monitor of `StagedExecution`. The search for a fallback stays with `TimeoutMonitor`: all queries of a class share it,
 so the end of one query must not cancel it. It is metered as the work of the user who started it, and joined when the planner stops.
+
+## What is missing
+
+- The aim of fewer lines was missed. The engine's states, runs, retries, fallbacks and experiments, with the session's and the executor's parts of them, have about 7,200 lines and 54 named thresholds; `ec65f4c2` had 5,700 and 56.
+  Local plans, `QueryTimes` and the types of states and causes are new. The two large candidates for deletion stay: [fallbacks beat their alternative](promotion-by-pairs.md), and `StagedExecutionTest` needs the counts and the monitor.
+- The second wait was not timed by itself. Tests show that the barrier overlaps the round.
+- Only `QueryTimes`, `RetryPolicy` and the fallbacks take their time from the caller. The tests of the other retries compare deadlines instead.

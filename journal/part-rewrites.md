@@ -62,7 +62,8 @@ Medians in ms over 100 to 200 statements on loopback, at a load average of 35 to
 | A load of a small part: alone; with its three checks | 2.5; 15.3 |
 
 So one ordered statement saves only round trips, and delays single tables until the counters are read. Six settings and a single subquery for the three checks gained nothing.
-Reading the definitions beside the parts would miss an `ALTER` that ends between them. Two changes remain; neither was timed alone:
+Reading the definitions beside the parts would miss an `ALTER` that ends between them. Three changes remain; none was timed alone:
 
 - The next barrier starts when the parts are listed, while the counters prove the cut.
 - A load that returns all rows of its parts omits the final check of row policies.
+- Once a mutation's ranges are proven, only they are pending. A look-up of another key waits at most the 25 ms before a table is reported as pending.

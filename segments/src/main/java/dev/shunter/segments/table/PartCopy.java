@@ -45,6 +45,11 @@ final class PartCopy extends TableCopy {
 
   private final CopyOnWriteArrayList<Integer> rewriteColumnIndexes = new CopyOnWriteArrayList<>();
 
+  /** The rows of two sets of parts differ only within {@code changedRanges}. */
+  private record PatchBounds(Set<?> oldParts, Set<?> newParts, List<Region> changedRanges) {}
+
+  private volatile @Nullable PatchBounds latestPatch;
+
   PartCopy(Table table, BackendAccess backend, Barriers barriers) {
     super(table, ChangeTracking.Coarse.PARTS, backend, barriers);
   }
@@ -75,6 +80,12 @@ final class PartCopy extends TableCopy {
   public List<Region> listPendingRanges(TableState from, TableState target) {
     if (!(from instanceof TableState.Parts held && target instanceof TableState.Parts listed)) {
       return super.listPendingRanges(from, target);
+    }
+    if (latestPatch instanceof PatchBounds patch
+        && patch.oldParts.equals(held.parts())
+        && patch.newParts.equals(listed.parts())
+        && listed.isWholeTable()) {
+      return patch.changedRanges;
     }
     return PendingRanges.combineParts(
         Sets.symmetricDifference(held.parts(), listed.parts()).stream()
@@ -210,6 +221,10 @@ final class PartCopy extends TableCopy {
   private PartRows readParts(
       SegmentLoad fullLoad, Map<Object, Object> heldLabels, TableState.Parts target) {
     PartRewrites rewrites = findRewrites(fullLoad, heldLabels.keySet(), target);
+    if (PendingRanges.findRewrittenRanges(rewrites, heldLabels.keySet(), target.parts())
+        instanceof List<Region> ranges) {
+      latestPatch = new PatchBounds(heldLabels.keySet(), target.parts(), ranges);
+    }
     SegmentLoad load =
         fullLoad.withSegments(
             fullLoad.segments().stream().filter(segment -> !segment.isDropped()).toList());

@@ -119,6 +119,37 @@ final class PartRewriteTest {
   }
 
   @Test
+  void keepsOnlyTheChangedRangesPendingWhileTheyAreLoaded() {
+    loadSegment(Region.WHOLE_TABLE);
+    TableState held = copy.findState();
+    TableState mutated = new TableState.Parts(Set.of(MUTATED_PART));
+    TableState extended = new TableState.Parts(Set.of(MUTATED_PART, List.of(15L)));
+    List<List<Region>> pendingRanges = new CopyOnWriteArrayList<>();
+    source.nextLoadAction =
+        () -> {
+          pendingRanges.add(copy.listPendingRanges(held, mutated));
+          pendingRanges.add(copy.listPendingRanges(held, extended));
+        };
+    replaceParts(Set.of(MUTATED_PART));
+
+    assertThat(pendingRanges)
+        .containsExactly(List.of(new Region(0, 2, 3)), List.of(Region.WHOLE_TABLE));
+  }
+
+  @Test
+  void keepsTheTablePendingWhileAnInsertedPartIsLoadedBesideARewrite() {
+    loadSegment(Region.WHOLE_TABLE);
+    TableState held = copy.findState();
+    Set<List<Long>> parts = Set.of(MUTATED_PART, List.of(15L));
+    List<Region> pendingRanges = new CopyOnWriteArrayList<>();
+    source.nextLoadAction =
+        () -> pendingRanges.addAll(copy.listPendingRanges(held, new TableState.Parts(parts)));
+    replaceParts(parts);
+
+    assertThat(pendingRanges).containsExactly(Region.WHOLE_TABLE);
+  }
+
+  @Test
   void commitsAWholeTableThatWasMutatedDuringItsLoad() {
     loadSegment(LOW_RANGE);
     source.nextLoadAction = () -> replaceParts(Set.of(MUTATED_PART));

@@ -1,6 +1,7 @@
 package dev.shunter.server;
 
 import dev.shunter.testing.ReservedPorts;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,23 @@ public final class TestCluster {
       starts.add(
           () -> new TestNode(directory.resolve(name), keys + configuration, new MemoryBackend()));
     }
+    return startConcurrently(starts);
+  }
+
+  /**
+   * Starts the stopped nodes of {@link #startNodes} with the files that their directories have now.
+   */
+  public static List<TestNode> restartNodes(Path directory, String... names) throws Exception {
+    List<Callable<TestNode>> starts = new ArrayList<>();
+    for (String name : names) {
+      String configuration = Files.readString(directory.resolve(name).resolve("shunter.yaml"));
+      starts.add(() -> new TestNode(directory.resolve(name), configuration, new MemoryBackend()));
+    }
+    return startConcurrently(starts);
+  }
+
+  private static List<TestNode> startConcurrently(List<Callable<TestNode>> starts)
+      throws Exception {
     List<TestNode> nodes = new ArrayList<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (Future<TestNode> start : threads.invokeAll(starts)) {

@@ -33,7 +33,18 @@ Single runs through psql, with three planners on four cores of a busy machine, 5
 | `table_privileges`, `\dp`, `pg_dump --schema-only` | 0.08, 0.25, 1.1 s | 0.06, 0.09, 0.4 s |
 | 50 users, each committed | 12.5 s | 0.23 s |
 
-The last gap was the largest; see [the latency of a commit](catalog-commit-latency.md). Each statement of a transaction awaited two majority rounds. It now awaits one, which was not measured again.
+The last gap was the largest; see [the latency of a commit](catalog-commit-latency.md). Each statement of a transaction awaited two majority rounds. It now awaits one.
+
+Each `GRANT` also copied all grants of its grantee, at the statement and again at the commit. Consecutive ones now edit one set (`AccountDraft`). `DROP SCHEMA ... CASCADE` rebuilt the session's catalog for each view, and now drops all at once.
+Through pgJDBC, with three planners in the client's process on four cores, 5,000 views, and a load average above 200, so that only large ratios mean much:
+
+| One transaction, with its commit | Before | After |
+|---|---|---|
+| 5,000 grants, first and second run | 6.9, 8.2 s | 4.7, 1.2 s |
+| 5,000 revocations | 7.0, 6.1 s | 3.1, 1.5 s |
+| `DROP SCHEMA ... CASCADE` | 36.7 s | 0.8 s |
+
+The majority round of each statement stays: without it, a statement would still succeed after its author's rights were revoked. `CREATE VIEW` still rebuilds the session's catalog, which took 10 to 13 ms per view here.
 
 Queries of users without a team limit send nothing new. With one, a look-up through a planner other than the coordinator took 8.6 to 9.2 ms instead of 4.1 to 4.9 ms (three alternating runs of one client).
 24 clients on three planners with a limit of 2 completed 24 queries of 50 ms per second, of at most 40.

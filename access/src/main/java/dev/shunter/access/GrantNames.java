@@ -5,6 +5,7 @@ import dev.shunter.catalog.store.CatalogFeature;
 import dev.shunter.cluster.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The stored form of grants. Users choose the names of views and tables, so a name that could be
@@ -49,9 +50,10 @@ public final class GrantNames {
     return formatColumnPrefix(schema, table) + column + ")";
   }
 
-  /** Tests whether {@code grant} is that of a column of the table. */
-  public static boolean isColumnGrant(String grant, String schema, String table) {
-    return grant.endsWith(")") && grant.startsWith(formatColumnPrefix(schema, table));
+  /** Returns a test of whether a grant is that of a column of the table. */
+  public static Predicate<String> createColumnTest(String schema, String table) {
+    String prefix = formatColumnPrefix(schema, table);
+    return grant -> grant.endsWith(")") && grant.startsWith(prefix);
   }
 
   static String formatColumnPrefix(String schema, String table) {

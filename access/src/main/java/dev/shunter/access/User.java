@@ -124,7 +124,7 @@ public record User(
     return canReadRelation(schema, table)
         || grants
             .streamWithPrefix(GrantNames.formatColumnPrefix(schema, table))
-            .anyMatch(grant -> GrantNames.isColumnGrant(grant, schema, table));
+            .anyMatch(GrantNames.createColumnTest(schema, table));
   }
 
   /** Tests whether the user may read at least a part of {@code schema}. */

@@ -145,6 +145,12 @@ public final class DefinitionCommands {
     session.dropDependentViews(dropped.keySet(), command.isCascading());
   }
 
+  /** Drops a table or a materialized view. The caller drops the views that name it. */
+  public void removeTable(Statement.ViewName name, boolean isMaterializedView) {
+    tables.removeTable(
+        lookup.requireTable(name, isMaterializedView ? "DROP MATERIALIZED VIEW" : "DROP TABLE"));
+  }
+
   public void truncateTables(TableCommand.Truncate command) {
     for (Statement.ViewName name : command.names()) {
       CreatedTable table = lookup.requireTable(name, "TRUNCATE TABLE");

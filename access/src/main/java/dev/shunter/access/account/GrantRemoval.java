@@ -6,8 +6,12 @@ import dev.shunter.access.UsersFile.RoleEntry;
 import dev.shunter.access.UsersFile.UserEntry;
 import dev.shunter.catalog.store.CatalogTransaction;
 import dev.shunter.sql.RelationName;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,26 +29,30 @@ public record GrantRemoval(List<RelationName> tables) implements AccountEdit {
             catalog.accounts().values().stream().map(account -> account.entry().grants()),
             catalog.roles().values().stream().map(RoleEntry::grants))
         .flatMap(List::stream)
-        .anyMatch(this::isRemoved);
+        .anyMatch(createTest());
   }
 
   @Override
   public void applyTo(Map<String, UserEntry> users, Map<String, RoleEntry> roles) {
     if (!tables.isEmpty()) {
-      users.replaceAll((_, user) -> user.withGrants(removeGrants(user.grants())));
-      roles.replaceAll((_, role) -> role.withGrants(removeGrants(role.grants())));
+      Predicate<String> isKept = createTest().negate();
+      users.replaceAll(
+          (_, user) -> user.withGrants(user.grants().stream().filter(isKept).toList()));
+      roles.replaceAll(
+          (_, role) -> role.withGrants(role.grants().stream().filter(isKept).toList()));
     }
   }
 
-  private List<String> removeGrants(List<String> grants) {
-    return grants.stream().filter(grant -> !isRemoved(grant)).toList();
-  }
-
-  private boolean isRemoved(String grant) {
-    return tables.stream()
-        .anyMatch(
-            table ->
-                grant.equals(GrantNames.formatRelation(table.schema(), table.name()))
-                    || GrantNames.isColumnGrant(grant, table.schema(), table.name()));
+  /** Returns a test of whether a grant is removed. Each column grant ends with a parenthesis. */
+  private Predicate<String> createTest() {
+    Set<String> tableGrants = new HashSet<>();
+    List<Predicate<String>> columnTests = new ArrayList<>();
+    for (RelationName table : tables) {
+      tableGrants.add(GrantNames.formatRelation(table.schema(), table.name()));
+      columnTests.add(GrantNames.createColumnTest(table.schema(), table.name()));
+    }
+    return grant ->
+        tableGrants.contains(grant)
+            || (grant.endsWith(")") && columnTests.stream().anyMatch(test -> test.test(grant)));
   }
 }

@@ -63,32 +63,28 @@ final class PrivilegeChange {
     }
   }
 
-  Set<String> applyTo(Set<String> heldGrants, String grantee) {
+  /** Changes {@code heldGrants}, which must be discarded after an error. */
+  void applyTo(Set<String> heldGrants, String grantee) {
     if (isGrant) {
-      return Sets.union(heldGrants, grants);
+      heldGrants.addAll(grants);
+      return;
     }
     for (ViewName name : absentRelations) {
       String schema = Objects.requireNonNull(name.schema());
       if (!heldGrants.contains(GrantNames.formatRelation(schema, name.name()))
-          && heldGrants.stream()
-              .noneMatch(held -> GrantNames.isColumnGrant(held, schema, name.name()))) {
+          && heldGrants.stream().noneMatch(GrantNames.createColumnTest(schema, name.name()))) {
         throw createAbsentRelationError(name);
       }
     }
-    Set<String> keptGrants =
-        Sets.filter(
-            heldGrants,
-            held ->
-                !grants.contains(held)
-                    && narrowerTests.stream().noneMatch(test -> test.test(held)));
-    for (String wider : Sets.intersection(widerGrants, keptGrants)) {
+    grants.forEach(heldGrants::remove);
+    narrowerTests.forEach(heldGrants::removeIf);
+    for (String wider : Sets.intersection(widerGrants, heldGrants)) {
       throw new SqlException(
               SqlState.INVALID_GRANT_OPERATION,
               "role \"%s\" would keep the privilege through its grant on \"%s\""
                   .formatted(grantee, wider))
           .withHint("Revoke that grant, and grant the parts that the role needs.");
     }
-    return keptGrants;
   }
 
   private void addNamedTable(ViewName name, Privilege privilege) {
@@ -125,7 +121,7 @@ final class PrivilegeChange {
     widerGrants.add(schema);
     if (privilege.columnNames().isEmpty()) {
       grants.add(table);
-      narrowerTests.add(held -> GrantNames.isColumnGrant(held, schema, name));
+      narrowerTests.add(GrantNames.createColumnTest(schema, name));
       return;
     }
     widerGrants.add(table);
@@ -181,7 +177,8 @@ final class PrivilegeChange {
 
   private void addWholeSchema(String schema) {
     grants.add(schema);
-    narrowerTests.add(held -> held.startsWith(schema + "."));
+    String prefix = schema + ".";
+    narrowerTests.add(held -> held.startsWith(prefix));
   }
 
   /** Accepts the grant of a privilege that every user has, and refuses its revocation. */

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -114,14 +113,17 @@ record RoleStatements(Map<String, UserEntry> users, Map<String, RoleEntry> roles
             isGrant ? Sets.union(grants, Set.of(grant)) : Sets.difference(grants, Set.of(grant)));
   }
 
-  void editGrants(String grantee, UnaryOperator<Set<String>> editor) {
+  List<String> listGrants(String grantee) {
     requireRole(grantee);
-    Function<List<String>, List<String>> edit =
-        grants -> List.copyOf(editor.apply(new LinkedHashSet<>(grants)));
-    if (users.get(grantee) instanceof UserEntry user) {
-      users.put(grantee, user.withGrants(edit.apply(user.grants())));
-    } else if (roles.get(grantee) instanceof RoleEntry role) {
-      roles.put(grantee, role.withGrants(edit.apply(role.grants())));
+    return users.get(grantee) instanceof UserEntry user
+        ? user.grants()
+        : Objects.requireNonNull(roles.get(grantee)).grants();
+  }
+
+  void editGrants(String grantee, UnaryOperator<Set<String>> editor) {
+    List<String> grants = List.copyOf(editor.apply(new LinkedHashSet<>(listGrants(grantee))));
+    if (users.computeIfPresent(grantee, (_, user) -> user.withGrants(grants)) == null) {
+      roles.computeIfPresent(grantee, (_, role) -> role.withGrants(grants));
     }
   }
 

@@ -34,15 +34,20 @@ import org.jspecify.annotations.Nullable;
 public final class SessionAccounts {
   private static final int EDIT_LIMIT = 10_000;
 
-  /** An edit, and the users whose rights it needs when it is committed. */
-  private record PendingEdit(AccountEdit edit, List<User> authors, boolean needsAdministrator) {}
+  /**
+   * An edit, and the users whose rights it needs when it is committed.
+   *
+   * @param changesOnlyPrivileges on tables and schemas, so it removes no account and needs no
+   *     feature
+   */
+  private record PendingEdit(
+      Consumer<AccountDraft> edit,
+      boolean changesOnlyPrivileges,
+      List<User> authors,
+      boolean needsAdministrator) {}
 
-  /** The accounts of {@code base} after the first {@code editCount} edits. */
-  private record Preview(
-      UserDirectory base,
-      int editCount,
-      Map<String, UserEntry> users,
-      Map<String, RoleEntry> roles) {}
+  /** The accounts of {@code base} after all edits. */
+  private record Preview(UserDirectory base, AccountDraft draft) {}
 
   private final Supplier<AccountWriter> writerSource;
   private final List<PendingEdit> edits = new ArrayList<>(0);
@@ -88,8 +93,14 @@ public final class SessionAccounts {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + EDIT_LIMIT + " changes of roles and grants");
     }
-    Consumer<RoleStatements> change = translateStatement(statement, user, targets);
-    AccountEdit edit = (users, roles) -> change.accept(new RoleStatements(users, roles));
+    PendingEdit edit =
+        new PendingEdit(
+            translateStatement(statement, user, targets),
+            statement instanceof AccountStatement.ChangePrivileges change
+                && change.kind() != AccountStatement.ObjectKind.ROLE
+                && change.kind() != AccountStatement.ObjectKind.FUNCTION,
+            List.of(user, sessionUser),
+            needsAdministrator);
     AccountWriter current = writerSource.get();
     writer = current;
     if (statement instanceof AccountStatement.DropRole(var names, _)) {
@@ -109,7 +120,7 @@ public final class SessionAccounts {
       }
       throw refusal;
     }
-    edits.add(new PendingEdit(edit, List.of(user, sessionUser), needsAdministrator));
+    edits.add(edit);
   }
 
   /**
@@ -139,31 +150,58 @@ public final class SessionAccounts {
       }
     }
     current.writeEdits(
-        Stream.concat(edits.stream().map(PendingEdit::edit), Stream.of(removal)).toList(),
-        transaction);
+        Stream.concat(combineEdits().stream(), Stream.of(removal)).toList(), transaction);
+  }
+
+  /** The catalog compares the accounts after each edit, which changes of privileges do not need. */
+  private List<AccountEdit> combineEdits() {
+    List<AccountEdit> combined = new ArrayList<>();
+    int startIndex = 0;
+    for (int index = 0; index < edits.size(); index++) {
+      if (!edits.get(index).changesOnlyPrivileges() || index == edits.size() - 1) {
+        List<PendingEdit> series = edits.subList(startIndex, index + 1);
+        combined.add((users, roles) -> applyEdits(series, users, roles).writeGrants());
+        startIndex = index + 1;
+      }
+    }
+    return combined;
+  }
+
+  private static AccountDraft applyEdits(
+      List<PendingEdit> series, Map<String, UserEntry> users, Map<String, RoleEntry> roles) {
+    AccountDraft draft = new AccountDraft(users, roles);
+    series.forEach(pending -> pending.edit().accept(draft));
+    return draft;
   }
 
   /** Applies the earlier edits again only after another session's commit, or after an error. */
-  private void extendPreview(AccountEdit edit, AccountWriter current) {
+  private void extendPreview(PendingEdit pending, AccountWriter current) {
     UserDirectory base = current.getUsers();
-    Preview previous =
-        preview != null && preview.base().equals(base)
-            ? preview
-            : new Preview(
-                base, 0, Maps.transformValues(base.getAccounts(), Account::entry), base.getRoles());
-    Map<String, UserEntry> users = new HashMap<>(previous.users());
-    Map<String, RoleEntry> roles = new HashMap<>(previous.roles());
-    for (PendingEdit earlier : edits.subList(previous.editCount(), edits.size())) {
-      earlier.edit().applyTo(users, roles);
+    Preview previous = preview;
+    preview = null;
+    AccountDraft draft =
+        previous != null && previous.base().equals(base)
+            ? previous.draft()
+            : applyEdits(
+                edits,
+                new HashMap<>(Maps.transformValues(base.getAccounts(), Account::entry)),
+                new HashMap<>(base.getRoles()));
+    if (pending.changesOnlyPrivileges()) {
+      pending.edit().accept(draft);
+    } else {
+      RoleStatements accounts = draft.writeGrants();
+      Map<String, UserEntry> users = new HashMap<>(accounts.users());
+      Map<String, RoleEntry> roles = new HashMap<>(accounts.roles());
+      pending.edit().accept(draft);
+      draft.writeGrants();
+      Stream.concat(
+              Sets.difference(accounts.users().entrySet(), users.entrySet()).stream()
+                  .map(user -> GrantNames.listFeatures(user.getValue().grants())),
+              Sets.difference(accounts.roles().entrySet(), roles.entrySet()).stream()
+                  .map(role -> role.getValue().listFeatures()))
+          .forEach(features -> features.forEach(current::requireFeature));
     }
-    edit.applyTo(users, roles);
-    Stream.concat(
-            Sets.difference(users.entrySet(), previous.users().entrySet()).stream()
-                .map(user -> GrantNames.listFeatures(user.getValue().grants())),
-            Sets.difference(roles.entrySet(), previous.roles().entrySet()).stream()
-                .map(role -> role.getValue().listFeatures()))
-        .forEach(features -> features.forEach(current::requireFeature));
-    preview = new Preview(base, edits.size() + 1, users, roles);
+    preview = new Preview(base, draft);
   }
 
   private static Set<String> listOwnerIds(List<String> names, UserDirectory users) {
@@ -192,33 +230,36 @@ public final class SessionAccounts {
     }
   }
 
-  private static Consumer<RoleStatements> translateStatement(
+  private static Consumer<AccountDraft> translateStatement(
       AccountStatement statement, User user, GrantTargets targets) {
     return switch (statement) {
       case AccountStatement.CreateRole create -> {
         ScramVerifier verifier = createVerifier(create.options());
-        yield roles -> roles.createRole(create, verifier);
+        yield draft -> draft.writeGrants().createRole(create, verifier);
       }
       case AccountStatement.AlterRole(var name, var options) -> {
         ScramVerifier verifier = createVerifier(options);
-        yield roles ->
-            roles.alterRole(Objects.requireNonNullElse(name, user.name()), options, verifier);
+        yield draft ->
+            draft
+                .writeGrants()
+                .alterRole(Objects.requireNonNullElse(name, user.name()), options, verifier);
       }
-      case AccountStatement.SetRoleLimit set -> roles -> roles.setLimit(set);
+      case AccountStatement.SetRoleLimit set -> draft -> draft.writeGrants().setLimit(set);
       case AccountStatement.DropRole(var names, var isMissingAllowed) ->
-          roles -> names.forEach(name -> roles.dropRole(name, isMissingAllowed));
+          draft -> names.forEach(name -> draft.writeGrants().dropRole(name, isMissingAllowed));
       case AccountStatement.DropOwned(var names, _) ->
-          roles -> names.forEach(name -> roles.editGrants(name, _ -> Set.of()));
+          draft -> names.forEach(name -> draft.getGrants(name).clear());
       case AccountStatement.ChangeMembership(var isGrant, var names, var grantees) ->
-          roles ->
+          draft ->
               names.forEach(
                   name ->
-                      grantees.forEach(grantee -> roles.changeMembership(isGrant, name, grantee)));
+                      grantees.forEach(
+                          grantee -> draft.writeGrants().changeMembership(isGrant, name, grantee)));
       case AccountStatement.ChangePrivileges change -> translatePrivileges(change, targets);
     };
   }
 
-  private static Consumer<RoleStatements> translatePrivileges(
+  private static Consumer<AccountDraft> translatePrivileges(
       AccountStatement.ChangePrivileges statement, GrantTargets targets) {
     if (statement.isGrant() && statement.grantees().contains(RoleStatements.PUBLIC)) {
       throw SqlException.createUnsupported("GRANT TO PUBLIC")
@@ -230,7 +271,8 @@ public final class SessionAccounts {
         && statement
             .privileges()
             .equals(List.of(new AccountStatement.Privilege("impersonate", List.of())))) {
-      return roles -> {
+      return draft -> {
+        RoleStatements roles = draft.writeGrants();
         for (Statement.ViewName target : statement.objects()) {
           roles.requireRole(target.name());
           grantees.forEach(
@@ -239,9 +281,7 @@ public final class SessionAccounts {
       };
     }
     PrivilegeChange change = new PrivilegeChange(statement, targets);
-    return roles ->
-        grantees.forEach(
-            grantee -> roles.editGrants(grantee, grants -> change.applyTo(grants, grantee)));
+    return draft -> grantees.forEach(grantee -> change.applyTo(draft.getGrants(grantee), grantee));
   }
 
   private static @Nullable ScramVerifier createVerifier(AccountStatement.RoleOptions options) {

@@ -163,27 +163,34 @@ public final class SessionViews {
    */
   public void changeView(
       RelationName name, @Nullable View view, Map<RelationName, View> seenViews) {
+    changeViews(Map.of(name, Optional.ofNullable(view)), seenViews);
+  }
+
+  /** As {@link #changeView}, for several views at once; an empty value drops one. */
+  public void changeViews(
+      Map<RelationName, Optional<View>> views, Map<RelationName, View> seenViews) {
     Map<RelationName, Optional<View>> expectedViews = new HashMap<>(state.expectedViews());
-    if (!isTemporary(name)) {
-      store.requireWritable();
-      Stream.concat(
-              Stream.of(name), Stream.ofNullable(view).flatMap(SessionViews::streamDependencies))
-          .forEach(
-              seen -> expectedViews.putIfAbsent(seen, Optional.ofNullable(seenViews.get(seen))));
-    }
     Map<RelationName, Optional<View>> changes = new HashMap<>(state.changes());
-    long byteCount =
-        state.definitionByteCount()
-            - countBytes(changes.getOrDefault(name, Optional.empty()))
-            + countBytes(Optional.ofNullable(view));
-    if (view == null && isTemporary(name)) {
-      changes.remove(name);
-    } else {
-      changes.put(name, Optional.ofNullable(view));
-    }
     Set<RelationName> droppedViews = new HashSet<>(state.droppedViews());
-    if (view == null && !isTemporary(name)) {
-      droppedViews.add(name);
+    long byteCount = state.definitionByteCount();
+    for (Map.Entry<RelationName, Optional<View>> entry : views.entrySet()) {
+      RelationName name = entry.getKey();
+      Optional<View> view = entry.getValue();
+      if (!isTemporary(name)) {
+        store.requireWritable();
+        Stream.concat(Stream.of(name), view.stream().flatMap(SessionViews::streamDependencies))
+            .forEach(
+                seen -> expectedViews.putIfAbsent(seen, Optional.ofNullable(seenViews.get(seen))));
+      }
+      byteCount += countBytes(view) - countBytes(changes.getOrDefault(name, Optional.empty()));
+      if (view.isEmpty() && isTemporary(name)) {
+        changes.remove(name);
+      } else {
+        changes.put(name, view);
+      }
+      if (view.isEmpty() && !isTemporary(name)) {
+        droppedViews.add(name);
+      }
     }
     restoreState(new State(changes, expectedViews, droppedViews, byteCount, seenViews.size()));
   }

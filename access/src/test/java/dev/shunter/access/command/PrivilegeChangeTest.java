@@ -8,6 +8,7 @@ import dev.shunter.sql.AccountStatement.ChangePrivileges;
 import dev.shunter.sql.AccountStatement.ObjectKind;
 import dev.shunter.sql.AccountStatement.Privilege;
 import dev.shunter.sql.Statement.ViewName;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -68,7 +69,9 @@ class PrivilegeChangeTest implements GrantTargets {
             kind,
             List.of(object),
             List.of("ana"));
-    return new PrivilegeChange(statement, this).applyTo(heldGrants, "ana");
+    Set<String> grants = new HashSet<>(heldGrants);
+    new PrivilegeChange(statement, this).applyTo(grants, "ana");
+    return grants;
   }
 
   @Override

@@ -16,7 +16,6 @@ import dev.shunter.tables.DefinitionCommands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -60,22 +59,11 @@ final class OwnerCommands {
     // A role that this transaction has created owns nothing yet.
     List<Relation> relations =
         command.names().stream()
+            .distinct()
             .flatMap(name -> Stream.ofNullable(users.findOwner(name)))
             .flatMap(owner -> listOwnedRelations(owner.accountId()).stream())
             .toList();
-    views.dropDependents(
-        relations.stream()
-            .map(relation -> new RelationName(relation.schema(), relation.name()))
-            .collect(Collectors.toSet()),
-        command.isCascading());
-    for (Relation relation : relations) {
-      if (relation.view() != null) {
-        views.putView(new RelationName(relation.schema(), relation.name()), null);
-      }
-    }
-    relations.stream()
-        .filter(relation -> relation.view() == null)
-        .forEach(new SchemaCommands(session)::dropRelation);
+    views.dropRelations(relations, command.isCascading());
   }
 
   private List<Relation> listOwnedRelations(String ownerId) {

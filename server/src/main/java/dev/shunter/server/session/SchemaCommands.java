@@ -3,9 +3,7 @@ package dev.shunter.server.session;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.error.SqlException;
 import dev.shunter.core.error.SqlState;
-import dev.shunter.sql.Statement;
 import dev.shunter.sql.TableCommand;
-import dev.shunter.tables.DefinitionCommands;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,6 +33,7 @@ record SchemaCommands(ClientSession session) {
     if (schemas.contains("public")) {
       throw SqlException.createUnsupported("dropping the schema public");
     }
+    List<Relation> relations = new ArrayList<>();
     for (Relation relation : session.getCatalog().getRelations()) {
       if (schemas.contains(relation.schema())) {
         if (!command.isCascading()) {
@@ -43,22 +42,11 @@ record SchemaCommands(ClientSession session) {
                   "cannot drop schema " + relation.schema() + " because other objects depend on it")
               .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
         }
-        dropRelation(relation);
+        relations.add(relation);
       }
     }
+    new ViewCommands(session, session.views).dropRelations(relations, true);
     schemas.forEach(name -> session.getTables().changeSchema(name, false));
-  }
-
-  /** Throws 42501 unless the user owns {@code relation}. An earlier cascade may have dropped it. */
-  void dropRelation(Relation relation) {
-    List<Statement.ViewName> names =
-        List.of(new Statement.ViewName(relation.schema(), relation.name()));
-    if (relation.view() == null) {
-      new DefinitionCommands(session)
-          .dropTables(new TableCommand.Drop(names, relation.isMaterializedView(), true, true));
-    } else {
-      new ViewCommands(session, session.views).dropViews(new Statement.DropView(names, true, true));
-    }
   }
 
   private void requireChangeable(String schema) {

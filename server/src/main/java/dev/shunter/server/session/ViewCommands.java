@@ -1,5 +1,6 @@
 package dev.shunter.server.session;
 
+import com.google.common.collect.Maps;
 import dev.shunter.access.GrantCheck;
 import dev.shunter.access.User;
 import dev.shunter.access.UserDirectory;
@@ -23,13 +24,16 @@ import dev.shunter.sql.QueryTemplate;
 import dev.shunter.sql.RelationName;
 import dev.shunter.sql.RelationUse;
 import dev.shunter.sql.Statement;
+import dev.shunter.tables.DefinitionCommands;
 import dev.shunter.tables.MaterializedViews;
 import dev.shunter.tables.TableSession;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +126,27 @@ public final class ViewCommands {
     }
     dropped.forEach(name -> requireWritable(name, "DROP VIEW"));
     dropDependents(dropped, command.isCascading());
-    dropped.forEach(name -> views.changeView(name, null, seenViews));
+    views.changeViews(Maps.toMap(dropped, _ -> Optional.empty()), seenViews);
+  }
+
+  /** Drops views and tables, or throws 42501 unless the user owns each. */
+  void dropRelations(List<Relation> relations, boolean isCascading) {
+    Set<RelationName> names = new HashSet<>();
+    Map<RelationName, Optional<View>> droppedViews = new HashMap<>();
+    for (Relation relation : relations) {
+      RelationName name = new RelationName(relation.schema(), relation.name());
+      names.add(name);
+      if (relation.view() == null) {
+        new DefinitionCommands(session)
+            .removeTable(
+                new Statement.ViewName(name.schema(), name.name()), relation.isMaterializedView());
+      } else {
+        requireOwnership(name, relation.view());
+        droppedViews.put(name, Optional.empty());
+      }
+    }
+    dropDependents(names, isCascading);
+    views.changeViews(droppedViews, seenViews);
   }
 
   private void requireWritable(RelationName name, String command) {

@@ -366,6 +366,31 @@ class TableRightsTest {
     runSql(administrator, "DROP SCHEMA owned CASCADE", "DROP USER bob");
   }
 
+  @Test
+  void appliesInterleavedChangesOfPrivilegesAndRolesInOrder() throws Exception {
+    String rights =
+        "SELECT has_table_privilege('bob', 'sales.orders', 'select'),"
+            + " has_table_privilege('bob', 'sales.salaries', 'select')";
+    runSql(
+        administrator,
+        "BEGIN",
+        "CREATE USER bob",
+        "GRANT SELECT ON sales.orders TO bob",
+        "DROP USER bob",
+        "CREATE USER bob",
+        "GRANT SELECT ON SCHEMA sales TO bob",
+        "SAVEPOINT s");
+    assertThat(catchState(administrator, "REVOKE SELECT ON sales.orders FROM bob"))
+        .isEqualTo("0LP01");
+    runSql(
+        administrator,
+        "ROLLBACK TO s",
+        "REVOKE SELECT ON SCHEMA sales FROM bob",
+        "GRANT SELECT ON sales.salaries TO bob",
+        "COMMIT");
+    assertThat(runSql(administrator, rights)).containsExactly("f|t");
+  }
+
   private Connection createBob() throws SQLException {
     runSql(
         administrator,

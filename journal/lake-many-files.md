@@ -35,3 +35,9 @@ An 8-core VM with SeaweedFS, one planner, and a table of 1,000 files of 16 KB.
 Each overloaded case ran once. In the last one, the scan's own rule refused 78 queries, and admission,
 which had also changed in between, refused about 420. Before, most of the time had been spent outside
 execution (37 s against 3 s on average), so the rule alone would not have been enough.
+
+## A table of 100,000 local files (SCALE6, open)
+
+Each file has ten rows, and 100 files form a partition. With names such as `part7.parquet`, [the rule](lake-table-rule.md) refuses the table unless it is declared, and each refusal takes 3 s.
+With names such as `part-7.parquet`, one run on four cores at a load average of 85 gave, as the best of three executions: one partition 0.05 s, `LIMIT 1` 1.3 s, a look-up by key 2.0 s, `count(*)` 6.6 s (pyarrow: 15 s).
+The goal for the look-up is 1 s. It was not profiled.

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs numbered tasks on the calling thread and on additional virtual threads. */
+/** Runs numbered tasks on the calling thread and on those of {@link UpkeepThreads#forkTask}. */
 public final class ParallelTasks {
   private ParallelTasks() {}
 
@@ -40,7 +40,7 @@ public final class ParallelTasks {
     List<CompletableFuture<Void>> workers = new ArrayList<>();
     for (int index = 1; index < Math.min(taskCount, threadCount); index++) {
       workers.add(
-          CompletableFuture.runAsync(() -> meter.runForked(worker), Thread::startVirtualThread));
+          CompletableFuture.runAsync(() -> meter.runForked(worker), UpkeepThreads::forkTask));
     }
     worker.run();
     workers.forEach(CompletableFuture::join);

@@ -1,18 +1,14 @@
 package dev.shunter.segments.table;
 
 import dev.shunter.core.concurrent.Timeouts;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 
-/** Runs upkeep on platform threads, so that it never queues behind the queries that await it. */
+/** The real clock, with tasks on {@link UpkeepThreads}. */
 public enum SystemScheduler implements TaskScheduler {
   INSTANCE;
-
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("copy-upkeep").daemon().factory());
 
   @Override
   public long getNanos() {
@@ -26,7 +22,7 @@ public enum SystemScheduler implements TaskScheduler {
 
   @Override
   public void startTask(Runnable task) {
-    THREADS.execute(task);
+    UpkeepThreads.startTask(task);
   }
 
   @Override

@@ -34,6 +34,7 @@ import dev.shunter.executor.ExecutorOptions;
 import dev.shunter.executor.FragmentControl;
 import dev.shunter.executor.QueryExecutor;
 import dev.shunter.sandbox.support.Json;
+import dev.shunter.segments.replication.Replica;
 import dev.shunter.segments.table.BackendCopies;
 import dev.shunter.sql.AnalysisContext;
 import dev.shunter.sql.PreparedQuery;
@@ -182,6 +183,10 @@ public final class ConnectorHarness implements AutoCloseable {
   /** Returns the copies of the backend's tables, which are off until they get a byte limit. */
   public BackendCopies getCopies() {
     return backend.getCopies();
+  }
+
+  Replica getReplica() {
+    return backend.getReplica(executor.getCopyStore());
   }
 
   /** As {@link #readRows}, but repeats a query that has lost its snapshot. */

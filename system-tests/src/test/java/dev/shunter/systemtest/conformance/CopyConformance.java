@@ -12,7 +12,9 @@ import dev.shunter.core.connector.CopySource;
 import dev.shunter.core.connector.SnapshotChangedException;
 import dev.shunter.core.connector.TableState;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.segments.chunk.ChunkList;
 import dev.shunter.segments.file.FileStorage;
+import dev.shunter.segments.replication.ReadTicket;
 import dev.shunter.segments.replication.TableKey;
 import dev.shunter.segments.table.RangedLoad;
 import dev.shunter.segments.table.Region;
@@ -31,9 +33,11 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -297,6 +301,48 @@ abstract class CopyConformance {
     TableCopy copy = planner.getCopies().findCopy(planner.getTable("item"));
     retainedCopies.add(copy);
     return copy;
+  }
+
+  /**
+   * Queries that fill a publisher's carrier threads would otherwise delay those of all planners.
+   */
+  @Test
+  final void updatesItsCopyWhileNoVirtualThreadCanRun() throws Exception {
+    harness.readRowsFromCopies(SUMMARY);
+    Set<CopySource.Scope> scopes = Set.of(new CopySource.Scope(harness.getTable("item"), null));
+    int carrierCount = Runtime.getRuntime().availableProcessors();
+    CountDownLatch occupation = new CountDownLatch(carrierCount);
+    AtomicBoolean isOccupying = new AtomicBoolean(true);
+    try {
+      for (int count = 0; count < carrierCount; count++) {
+        Thread.startVirtualThread(
+            () -> {
+              occupation.countDown();
+              while (isOccupying.get()) {
+                Thread.onSpinWait();
+              }
+            });
+      }
+      occupation.await();
+      for (int count = 1; count <= 3; count++) {
+        commitWrites(List.of(new Write(history.getLast().get((long) count), null)));
+        int expectedRowCount = ROW_COUNT - count;
+        waitUntil(
+            "a round lacks the deleted row",
+            TIMEOUT,
+            () -> {
+              ReadTicket ticket = harness.getReplica().requestReadIndex(scopes);
+              ticket.getFinalAnswer().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+              return ticket.getRound().pins().values().stream()
+                      .flatMap(pin -> pin.version().chunksBySegmentId().values().stream())
+                      .mapToLong(ChunkList::getRowCount)
+                      .sum()
+                  == expectedRowCount;
+            });
+      }
+    } finally {
+      isOccupying.set(false);
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.shunter.connector.mongodb;
 
 import com.google.common.base.Throwables;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,14 +10,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
-/** Runs calls of the driver on virtual threads, so that the caller can stop waiting for them. */
+/** Runs calls of the driver on other threads, so that the caller can stop waiting for them. */
 final class Futures {
   private static final long CANCELLATION_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   private Futures() {}
 
   static <T> CompletableFuture<T> startTask(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(task, UpkeepThreads::forkTask);
   }
 
   /** Completes {@code result} with the outcome of {@code task}, unless it is complete by then. */

@@ -2,6 +2,7 @@ package dev.shunter.connector.mongodb;
 
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import org.bson.BsonTimestamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ final class JournalFlusher {
     hasRequest = true;
     if (!isRunning) {
       isRunning = true;
-      Thread.startVirtualThread(
+      UpkeepThreads.startTask(
           () -> {
             while (takeRequest()) {
               flushJournal();

@@ -6,12 +6,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ObjectStore;
 import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +28,11 @@ public final class SharedListings {
   private final ObjectStore store;
   private final long originNanos = System.nanoTime();
 
-  /** The keys that have a running listing loop. */
+  /** The keys that have a thread. */
   private final Set<ListingKey> runningKeys = new HashSet<>();
+
+  /** The keys whose next listing a barrier awaits. */
+  private final Set<ListingKey> upkeepKeys = new HashSet<>();
 
   private final Map<ListingKey, CompletableFuture<Listing>> unstartedListings = new HashMap<>();
   private final Map<ListingKey, RunningListing> runningListings = new HashMap<>();
@@ -59,8 +64,11 @@ public final class SharedListings {
         && running.startNanos > earliestNanos) {
       return running.result;
     }
+    if (UpkeepThreads.isCurrent()) {
+      upkeepKeys.add(key);
+    }
     if (runningKeys.add(key)) {
-      Thread.startVirtualThread(() -> runListings(key));
+      startThread(key);
     }
     return unstartedListings.computeIfAbsent(key, _ -> new CompletableFuture<>());
   }
@@ -77,17 +85,22 @@ public final class SharedListings {
         : null;
   }
 
-  private void runListings(ListingKey key) {
-    do {
-      RunningListing running = startListing(key);
-      try {
-        Listing listing = listObjects(key, running.startNanos);
-        previousListings.put(key, listing);
-        running.result.complete(listing);
-      } catch (RuntimeException | Error e) {
-        running.result.completeExceptionally(e);
-      }
-    } while (!stopIfIdle(key));
+  private void startThread(ListingKey key) {
+    Executor threads =
+        upkeepKeys.contains(key) ? UpkeepThreads::startTask : Thread::startVirtualThread;
+    threads.execute(() -> runListing(key));
+  }
+
+  private void runListing(ListingKey key) {
+    RunningListing running = startListing(key);
+    try {
+      Listing listing = listObjects(key, running.startNanos);
+      previousListings.put(key, listing);
+      running.result.complete(listing);
+    } catch (RuntimeException | Error e) {
+      running.result.completeExceptionally(e);
+    }
+    finishListing(key);
   }
 
   private Listing listObjects(ListingKey key, long startNanos) {
@@ -100,14 +113,19 @@ public final class SharedListings {
   }
 
   private synchronized RunningListing startListing(ListingKey key) {
+    upkeepKeys.remove(key);
     RunningListing running =
         new RunningListing(getNanos(), requireNonNull(unstartedListings.remove(key)));
     runningListings.put(key, running);
     return running;
   }
 
-  private synchronized boolean stopIfIdle(ListingKey key) {
+  private synchronized void finishListing(ListingKey key) {
     runningListings.remove(key);
-    return !unstartedListings.containsKey(key) && runningKeys.remove(key);
+    if (unstartedListings.containsKey(key)) {
+      startThread(key);
+    } else {
+      runningKeys.remove(key);
+    }
   }
 }

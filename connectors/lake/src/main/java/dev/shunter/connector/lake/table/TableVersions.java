@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.shunter.connector.lake.store.ReadScope;
 import dev.shunter.connector.lake.store.StoredObject;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import dev.shunter.core.error.SqlException;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +30,7 @@ public final class TableVersions {
                       key.objects().size() + outcome.version().files().size(),
                       MAXIMUM_FILE_COUNT / 4))
           .expireAfterAccess(IDLE_TIMEOUT)
-          .executor(Thread::startVirtualThread)
+          .executor(UpkeepThreads::forkTask)
           .buildAsync();
 
   public TableVersions(MetadataFiles files) {

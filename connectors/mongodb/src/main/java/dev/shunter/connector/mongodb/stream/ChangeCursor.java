@@ -7,6 +7,7 @@ import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -201,7 +202,7 @@ final class ChangeCursor implements AutoCloseable {
   private RawBsonDocument runCommand(BsonDocument command) {
     FutureTask<RawBsonDocument> call =
         new FutureTask<>(() -> database.runCommand(session, command, RawBsonDocument.class));
-    Thread.startVirtualThread(call);
+    UpkeepThreads.forkTask(call);
     try {
       return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(call, COMMAND_TIMEOUT));
     } catch (ExecutionException exception) {

@@ -6,6 +6,7 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.MongoSocketException;
 import com.mongodb.client.MongoClient;
+import dev.shunter.core.concurrent.UpkeepThreads;
 import dev.shunter.core.connector.FeedBudget;
 import dev.shunter.core.connector.TableChanges;
 import java.time.Duration;
@@ -101,7 +102,7 @@ public final class ChangeFeed implements AutoCloseable {
     }
     if (!isRunning) {
       isRunning = true;
-      Thread.startVirtualThread(new Poller()::runPolls);
+      UpkeepThreads.startTask(new Poller()::runPolls);
     }
   }
 

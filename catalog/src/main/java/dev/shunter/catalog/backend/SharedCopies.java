@@ -89,6 +89,7 @@ public final class SharedCopies implements AutoCloseable {
   @Override
   public void close() {
     ticker.close();
+    sharing.close(System.nanoTime());
     listBackends().forEach(savedVersions::saveVersions);
     files.close();
   }

@@ -36,6 +36,7 @@ public final class CopySharing {
   private final CopyServices services;
   private volatile List<SharedBackend> backends = List.of();
   private boolean isElectorateIncomplete;
+  private boolean isClosed;
 
   public CopySharing(PeerNetwork network, Announcements announcements, CopyServices services) {
     this.network = network;
@@ -52,6 +53,9 @@ public final class CopySharing {
   /** Updates the roles. A backend that {@code configured} no longer has loses its copies. */
   public synchronized void runTick(
       List<SharedBackend> configured, Membership membership, long nowNanos) {
+    if (isClosed) {
+      return;
+    }
     backends.stream().filter(each -> !configured.contains(each)).forEach(SharedBackend::leaveGroup);
     backends = configured;
     Electorate electorate =
@@ -71,6 +75,15 @@ public final class CopySharing {
     if (electorate != null) {
       announcements.announceRoles(roles, nowNanos);
     }
+  }
+
+  /**
+   * Lets the standbys take over at once, while this process is still stopping. Keeps the copies.
+   */
+  public synchronized void close(long nowNanos) {
+    isClosed = true;
+    backends.forEach(SharedBackend::closeStreams);
+    announcements.announceRoles(Map.of(), nowNanos);
   }
 
   /** Tests whether, as of the latest tick, peers may have versions that this planner will get. */

@@ -149,6 +149,12 @@ public final class SharedBackend {
     }
   }
 
+  void closeStreams() {
+    if (publisher instanceof SharedPublisher own) {
+      own.closeStreams();
+    }
+  }
+
   private void setPublisher(@Nullable String newName, long newTerm) {
     boolean isLocal = context.network().getLocalName().equals(newName);
     if (newTerm != term && newName != null) {

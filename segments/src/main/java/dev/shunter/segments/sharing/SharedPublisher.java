@@ -80,10 +80,15 @@ final class SharedPublisher {
     replicas.forEach(replica -> replica.queue.sendFrame(frame));
   }
 
-  /** Closes the streams, and drops the copies. */
-  synchronized void close() {
+  /** Also refuses new streams. */
+  synchronized void closeStreams() {
     isClosed = true;
     replicas.forEach(replica -> replica.queue.closeStream());
+  }
+
+  /** Closes the streams, and drops the copies. */
+  void close() {
+    closeStreams();
     publisher.close();
   }
 

@@ -60,7 +60,7 @@ final class SharingCluster {
 
     private final Announcements announcements;
     private final FileExchange files;
-    private final CopySharing sharing;
+    final CopySharing sharing;
     private final Set<TableCopy> loadingCopies = new HashSet<>();
     private long pauseEndNanos;
     private boolean isStopped;

@@ -103,6 +103,23 @@ final class SharingTest {
   }
 
   @Test
+  void failsOverWhileThePublisherIsStopping() {
+    runWithCopies(
+        3,
+        () -> {
+          Planner publisher = getPublisher();
+          String standby = publisher.backends.getFirst().getStatus().standbys().getFirst();
+          publisher.sharing.close(scheduler.getNanos());
+          scheduler.pauseTask(250 * MILLISECOND);
+
+          assertThat(cluster.listPlanners())
+              .filteredOn(planner -> !planner.equals(publisher))
+              .map(Planner::findPublisher)
+              .containsOnly(standby);
+        });
+  }
+
+  @Test
   void failsOverToTheSecondStandbyIfTheFirstIsPausedToo() {
     runWithCopies(
         12,

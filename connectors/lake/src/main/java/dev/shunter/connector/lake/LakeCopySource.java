@@ -155,7 +155,7 @@ final class LakeCopySource implements CopySource, PartRights {
           index -> {
             Set<Scope> group = groups.get(index);
             Map<Scope, TableState.Parts> listed = readStates(group, origin, readScope);
-            if (group.equals(jointScopes)) {
+            if (group.equals(jointScopes) || !hasPartRights()) {
               states.putAll(Maps.filterValues(listed, state -> canReadFile(state, readScope)));
             } else {
               // Each run checks at least one file, so its barrier need not wait for another.

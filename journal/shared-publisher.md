@@ -49,6 +49,19 @@ A queue paused after each barrier for as long as the fastest one takes, up to 10
 These are simulated, with a request every millisecond and a round trip of about 2 ms. One publisher now reads fewer barriers than two planners did.
 Two barriers at a time would save another quarter of one, for twice the backend's work again; that was not built.
 
+## What the run on 12 machines showed
+
+At `10e923a8`, with 128 million rows and 12,000 queries/s:
+
+| Finding | Change |
+|---|---|
+| The planner that listed its tables first took all five backends. Four moved 3 s later, but one with a feed can move only while it has no copy | A first election waits until all reachable planners are candidates, for up to 3 s |
+| Receiving rounds, deltas and requests took 2% of a publisher's CPU samples, and sending them 1.2 to 1.4% | None |
+| Barriers began on platform threads, but the lake's listings and rights checks, ClickHouse's second statement and MongoDB's stream ran on virtual ones, behind the publisher's own queries | `UpkeepThreads`. Its gain in latency was not measured by itself. A conformance test completes rounds of each engine while all carrier threads spin |
+| A slow planner lost PostgreSQL's role. Its standby adopted four tables in 86 ms, and the last planner followed after 173 ms | None |
+
+A platform thread that is blocked in a socket cannot be interrupted. So a poll of MongoDB's stream that times out keeps its thread until the connection ends.
+
 ## Tests
 
 `SharingTest` and `SharingModelTest` run the election, the streams and the real codecs in simulated time, with up to 48 planners. The latter draws crashes, pauses, closed streams, cut links, lost announcements and outages.

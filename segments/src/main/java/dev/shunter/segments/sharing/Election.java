@@ -106,7 +106,10 @@ final class Election {
 
   private boolean needsSuccessor(Electorate electorate, boolean isServed, boolean isSettled) {
     if (publisher == null) {
-      return !electorate.isIncomplete && electorate.isUnserved(group, null);
+      // The planner that is ready first would otherwise take all backends.
+      return !electorate.isIncomplete
+          && (isSettled || electorate.areAllCandidates(group))
+          && electorate.isUnserved(group, null);
     }
     return isServed
         ? isSettled && publisher.role().state() == State.RESIGNING

@@ -25,11 +25,14 @@ final class Electorate {
   private final Map<String, List<Voter>> votersByGroup = new TreeMap<>();
   private final Multiset<String> publishers = HashMultiset.create();
 
+  private final int plannerCount;
+
   /** Whether a reachable planner has not announced its roles yet. */
   final boolean isIncomplete;
 
   Electorate(List<Announcement> announcements, boolean isIncomplete) {
     this.isIncomplete = isIncomplete;
+    plannerCount = announcements.size();
     for (Announcement announcement : announcements) {
       announcement
           .rolesByGroup()
@@ -64,6 +67,11 @@ final class Electorate {
   /** Returns the number of backends that {@code planner} publishes. */
   int countRoles(String planner) {
     return publishers.count(planner);
+  }
+
+  boolean areAllCandidates(String group) {
+    return listVoters(group).stream().filter(voter -> voter.role.isCandidate()).count()
+        == plannerCount;
   }
 
   /** Tests whether most of the others have lost {@code publisher}, and so not just one link. */

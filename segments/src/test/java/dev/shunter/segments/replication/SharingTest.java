@@ -54,6 +54,23 @@ final class SharingTest {
   }
 
   @Test
+  void givesThePlannerThatIsReadyFirstOnlyItsShare() {
+    cluster.backendCount = 5;
+    cluster.runScenario(
+        () -> {
+          cluster.startPlanners(12);
+          cluster.listPlanners().stream().skip(1).forEach(each -> each.reachesBackend = false);
+          scheduler.pauseTask(SECOND);
+          cluster.listPlanners().forEach(planner -> planner.reachesBackend = true);
+          scheduler.pauseTask(500 * MILLISECOND);
+
+          assertThat(cluster.listPlanners())
+              .filteredOn(planner -> planner.publishedCopies.size() == 1)
+              .hasSize(5);
+        });
+  }
+
+  @Test
   void keepsItsPublisherWhenPlannersJoin() {
     runWithCopies(
         3,
@@ -247,7 +264,7 @@ final class SharingTest {
         3,
         () -> {
           Planner other = cluster.startPlanner(3, "other");
-          scheduler.pauseTask(SECOND);
+          scheduler.pauseTask(4 * SECOND);
 
           assertThat(other.findPublisher()).isEqualTo(other.name);
           assertThat(other.backends.getFirst().getStatus().versions()).isEmpty();

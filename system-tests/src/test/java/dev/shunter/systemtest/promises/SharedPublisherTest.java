@@ -49,8 +49,10 @@ final class SharedPublisherTest {
       return tableName.substring(0, tableName.indexOf('.'));
     }
 
+    /** Reads the key, since an update drops a copy of ClickHouse that lacks its columns. */
     String formatQuery() {
-      return "SELECT max(%s), count(*) FROM %s".formatted(columnName, tableName);
+      return "SELECT max(%s), count(nullif(%s, 0)) FROM %s"
+          .formatted(columnName, getTable().primaryKey().getFirst(), tableName);
     }
   }
 
@@ -113,6 +115,7 @@ final class SharedPublisherTest {
     }
     // The versions then have states that the standbys' feeds cover.
     checkCurrentAnswers(PLANNERS);
+    waitForCopies(PLANNERS);
     lastPublishers = listPublishers(PLANNERS.getFirst());
     PLANNERS.forEach(planner -> LOG_LENGTHS.put(planner, readLog(planner).length()));
   }

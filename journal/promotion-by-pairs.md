@@ -43,3 +43,8 @@ Rescues recover worse, also with permits: the stalled statements keep the worker
 Pairs cost a few late reports, mostly without permits, since a rare class then keeps its stalled incumbent and relies on its planner's recent timeouts.
 The remaining collapse is one of capacity: in that seed the backend has a backlog before the stall, and the fallbacks need 12.2 of its 12 workers.
 None of this was measured on real processes.
+
+## A violation on real processes
+
+`FaultHistoryTest`, on a machine with a load average of 250, had one run above 3 times its best-known plan. Other queries had timed out in the same backend, so it started with its fallback, which had only a prediction.
+It took 2,843 ms, and the experiment that followed ran the incumbent in 496 ms. A plan that has never run now needs one more timeout before it replaces a run that is not overdue. That makes the case rarer, and does not exclude it.

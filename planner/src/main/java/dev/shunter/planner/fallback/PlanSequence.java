@@ -353,6 +353,9 @@ public final class PlanSequence {
         findFallback(lateStatements, Set.of(decision.plan().getPlanId()), limitNanos);
     return fallback == null
             || fallback.expectedNanos() > limitNanos
+            // A prediction can be wrong by the whole bound, so it needs one more timeout.
+            || (!isMeasured(fallback.plan())
+                && fallback.expectedNanos() > computeReplacementLimit(timeoutCount - 1))
             || timeouts.hasFallbackFailed(fallback.plan(), nowNanos)
         ? null
         : fallback;
@@ -502,6 +505,12 @@ public final class PlanSequence {
     }
     schedule.startRetry(clock.getAsLong());
     nextStep = new Step(findFastestPlan(), StallSet.EMPTY, false);
+  }
+
+  private boolean isMeasured(PhysicalPlan plan) {
+    return decision.subject().findHistory() instanceof PlanHistory history
+        && history.findPlan(plan.getPlanId()) instanceof PlanRecord record
+        && record.runCount() > 0;
   }
 
   private PhysicalPlan findFastestPlan() {

@@ -41,6 +41,36 @@ class FallbackConflictTest {
     assertThat(waiting.hasNextStep()).isFalse();
   }
 
+  /** The fallback is predicted to take twice the incumbent's time, and has never run. */
+  @Test
+  void startsWithAnUnmeasuredFallbackOnlyAfterASecondTimeout() {
+    nowNanos += STALL_NANOS;
+    failing.checkTimeout(createProgress(decision.plan(), STALL_NANOS));
+    PhysicalPlan fallback = startNextStep(failing).plan();
+    double expectedNanos = Math.max(fallback.getLatencyNanos(), fallback.getCostNanos()) / 2;
+    var later =
+        new Decision(
+            decision.subject(),
+            decision.plan(),
+            decision.reason(),
+            expectedNanos,
+            decision.queryClass(),
+            null);
+    assertThat(
+            new PlanSequence(later, true, 0, 0, timeouts, () -> nowNanos)
+                .getFirstStep()
+                .isFallback())
+        .isFalse();
+
+    waiting.checkTimeout(createProgress(decision.plan(), STALL_NANOS));
+
+    assertThat(
+            new PlanSequence(later, true, 0, 0, timeouts, () -> nowNanos)
+                .getFirstStep()
+                .isFallback())
+        .isTrue();
+  }
+
   private void failOneFallback(SqlState state) {
     nowNanos += STALL_NANOS;
     for (PlanSequence sequence : List.of(failing, waiting)) {

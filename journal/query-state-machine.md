@@ -59,7 +59,7 @@ The requests belong to the statement (`ReadIndexes`) until a run takes them.
 | It has a table with a copy | Rejected by reasoning: with copies of 2% of the data, most queries would add a scope to a barrier that they never use |
 | **Its last runs were hits, or the layout of the latest version covers its filters** | Chosen. It reads no row, and follows the parameters |
 
-Three waits remain for a query that is volatile, has `LIMIT 0` or divides an inferred integer column, and for a scope that only keys can narrow.
+Three waits remain for a query that is volatile, has `LIMIT 0` or divides an inferred integer column, for a scope that only keys can narrow, and in the first runs of a searched plan whose table has a version that takes over 1 ms to read.
 
 An abandoned local plan gives its requests back, and the searched plan takes them. The first attempt at this kept the ticket in every run, whose soft reference then retained dropped segments (`RunningReadTest`).
 Now only a local run keeps it, and a searched run ends the requests that it has not taken before it waits for slots.

@@ -18,6 +18,7 @@ import dev.shunter.engine.report.QueryProgress;
 import dev.shunter.engine.retry.RetryCause;
 import dev.shunter.pgcatalog.node.NodeServices;
 import dev.shunter.planner.search.Policy;
+import dev.shunter.segments.table.TableCopy;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import dev.shunter.sql.AnalysisContext;
@@ -45,6 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The engine's steps for a query on copies, with a fake in place of the client's session. */
 class QueryStateMachineTest {
   private static final String TEXT = "SELECT id FROM store.a";
+  private static final long FAST_BARRIER_NANOS = Duration.ofMillis(1).toNanos();
 
   private final CopiedBackend store = new CopiedBackend("store");
   private final SqlException denial = new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "revoked");
@@ -122,6 +124,16 @@ class QueryStateMachineTest {
     try (Connection connection = CopiedBackend.openConnection(node)) {
       CopiedBackend.waitForCopies(connection, TEXT);
     }
+    // A searched plan avoids a barrier that was measured as slow, as it may be on a busy machine.
+    waitUntil(
+        () -> {
+          TableCopy copy = services.backends().listCopies().getFirst();
+          long barrierNanos = copy.findVersion().durations().barrierNanos();
+          if (barrierNanos > FAST_BARRIER_NANOS) {
+            copy.recordAvoidedBarrier();
+          }
+          assertThat(barrierNanos).isLessThanOrEqualTo(FAST_BARRIER_NANOS);
+        });
   }
 
   @AfterEach
@@ -129,12 +141,14 @@ class QueryStateMachineTest {
     node.close();
   }
 
-  /** Each is the first execution of its plan. The last also needs a statement. */
+  /**
+   * Each is the first execution of its plan, which has no timeout. The last also needs a statement.
+   */
   @ParameterizedTest
   @CsvSource({
     "LOCAL, SELECT -id FROM store.a, true, 0",
     "CANDIDATE, SELECT -id FROM store.a, false, 0",
-    "LEARNED, SELECT a.id FROM store.a JOIN sales.orders USING (id), false, 1"
+    "PINNED, SELECT a.id FROM store.a JOIN sales.orders USING (id), false, 1"
   })
   void readsTheBarrierWhileTheRightsAreConfirmed(
       Policy.Kind kind, String queryText, boolean isLocal, long statementCount) {

@@ -1,5 +1,7 @@
 # One queue rule by size
 
+Its refusals are superseded by [admission-queue](admission-queue.md), and its start rule by [idle-capacity](idle-capacity.md).
+
 ## Problem
 
 The [first queue](site-queue.md) had a short and a long lane, a quantum that restarted statements, an adaptive concurrency limit, and detectors for overload, full pools,

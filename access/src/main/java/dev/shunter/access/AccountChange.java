@@ -110,7 +110,8 @@ public sealed interface AccountChange extends AccountEdit {
       if (!roles.containsKey(name)) {
         requireUnusedName(users, "user", name);
       }
-      RoleEntry role = roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null, null));
+      RoleEntry role =
+          roles.getOrDefault(name, new RoleEntry(List.of(), null, null, null, null, null));
       roles.put(
           name,
           new RoleEntry(
@@ -118,7 +119,8 @@ public sealed interface AccountChange extends AccountEdit {
               statementTimeout == null ? role.statementTimeout() : statementTimeout,
               concurrentQueries == null ? role.concurrentQueries() : concurrentQueries,
               queueShare == null ? role.queueShare() : queueShare,
-              teamQueries == null ? role.teamQueries() : teamQueries));
+              teamQueries == null ? role.teamQueries() : teamQueries,
+              role.waitOnOverload()));
     }
   }
 

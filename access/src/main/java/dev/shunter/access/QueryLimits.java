@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param concurrentQueryCount applies on each planner
  * @param queueShare the number of ordinary users that this user counts as in each queue
+ * @param waitsOnOverload whether a lasting backlog of the user's queries causes no refusal
  */
 public record QueryLimits(
-    Duration statementTimeout, int concurrentQueryCount, int queueShare, @Nullable TeamLimit team) {
+    Duration statementTimeout,
+    int concurrentQueryCount,
+    int queueShare,
+    @Nullable TeamLimit team,
+    boolean waitsOnOverload) {
   /** The limit that all members of {@code role} share across the cluster. */
   public record TeamLimit(String role, int queryCount) {}
 
@@ -40,7 +45,8 @@ public record QueryLimits(
         findHighest(roles, RoleEntry::statementTimeout).orElse(Duration.ZERO),
         findHighest(roles, RoleEntry::concurrentQueries).orElse(0),
         findHighest(roles, RoleEntry::queueShare).orElse(1),
-        team);
+        team,
+        findHighest(roles, RoleEntry::waitOnOverload).orElse(false));
   }
 
   private static <T extends Comparable<T>> Optional<T> findHighest(

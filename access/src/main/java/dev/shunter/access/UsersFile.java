@@ -78,21 +78,27 @@ public record UsersFile(
       @Nullable Duration statementTimeout,
       @Range(minimum = 0) @Nullable Integer concurrentQueries,
       @Range(minimum = 1, maximum = QueryLimits.MAXIMUM_QUEUE_SHARE) @Nullable Integer queueShare,
-      @Range(minimum = 0) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer teamQueries)
+      @Range(minimum = 0) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer teamQueries,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean waitOnOverload)
       implements ExtendedEntry {
     private static final CatalogFeature TEAM_LIMITS =
         new CatalogFeature("team limits", Protocol.SAVED_TABLES);
+    private static final CatalogFeature OVERLOAD_WAITS =
+        new CatalogFeature("roles that wait on overload", Protocol.SAVED_TABLES);
 
     @Override
     public List<CatalogFeature> listFeatures() {
       return Stream.concat(
               GrantNames.listFeatures(grants).stream(),
-              teamQueries == null ? Stream.empty() : Stream.of(TEAM_LIMITS))
+              Stream.concat(
+                  teamQueries == null ? Stream.empty() : Stream.of(TEAM_LIMITS),
+                  waitOnOverload == null ? Stream.empty() : Stream.of(OVERLOAD_WAITS)))
           .toList();
     }
 
     public RoleEntry withGrants(List<String> newGrants) {
-      return new RoleEntry(newGrants, statementTimeout, concurrentQueries, queueShare, teamQueries);
+      return new RoleEntry(
+          newGrants, statementTimeout, concurrentQueries, queueShare, teamQueries, waitOnOverload);
     }
   }
 
@@ -225,6 +231,9 @@ public record UsersFile(
     }
     if (role.teamQueries != null) {
       map.put("team_queries", role.teamQueries);
+    }
+    if (role.waitOnOverload != null) {
+      map.put("wait_on_overload", role.waitOnOverload);
     }
     return map;
   }

@@ -23,9 +23,10 @@ class UserDirectoryTest {
   private final Map<String, RoleEntry> roles =
       Map.of(
           "analysts",
-          new RoleEntry(List.of("sales", "hr.staff(name)"), Duration.ofMinutes(1), 2, null, 10),
+          new RoleEntry(
+              List.of("sales", "hr.staff(name)"), Duration.ofMinutes(1), 2, null, 10, null),
           "finance",
-          new RoleEntry(List.of("lake.invoices"), Duration.ofMinutes(5), null, null, 3));
+          new RoleEntry(List.of("lake.invoices"), Duration.ofMinutes(5), null, null, 3, true));
 
   UserDirectoryTest() {
     addAccount("admin", true, List.of("analysts"), List.of());
@@ -98,7 +99,7 @@ class UserDirectoryTest {
     assertThat(users.findUser("ana").limits())
         .isEqualTo(
             new QueryLimits(
-                Duration.ofMinutes(5), 2, 1, new QueryLimits.TeamLimit("analysts", 10)));
+                Duration.ofMinutes(5), 2, 1, new QueryLimits.TeamLimit("analysts", 10), true));
     assertThat(users.findUser("tool").limits().team()).isNull();
   }
 

@@ -145,7 +145,6 @@ public final class Backend {
   }
 
   public void markAvailable() {
-    queue.recordRecovery();
     unavailabilityReason = null;
   }
 
@@ -217,7 +216,7 @@ public final class Backend {
   }
 
   /** A queued execution can get the slot of a cancelled one before it is cancelled itself. */
-  void requireAvailable() {
+  public void requireAvailable() {
     if (findOutage() instanceof BackendUnavailableException outage) {
       throw outage;
     }

@@ -35,9 +35,10 @@ record EntryDigests(Map<String, String> digestsByLabel) {
                     new TreeSet<>(role.grants()),
                     role.statementTimeout(),
                     role.concurrentQueries(),
-                    role.teamQueries() == null
+                    role.teamQueries() == null && role.waitOnOverload() == null
                         ? role.queueShare()
-                        : Arrays.asList(role.queueShare(), role.teamQueries()))));
+                        : Arrays.asList(
+                            role.queueShare(), role.teamQueries(), role.waitOnOverload()))));
     return new EntryDigests(digests);
   }
 

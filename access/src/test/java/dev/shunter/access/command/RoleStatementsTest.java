@@ -68,7 +68,7 @@ class RoleStatementsTest {
     statements.setLimit(new SetRoleLimit("analysts", "shunter.queue_share", null));
 
     assertThat(statements.roles().get("analysts"))
-        .isEqualTo(new RoleEntry(List.of(), Duration.ofMillis(1500), null, null, 7));
+        .isEqualTo(new RoleEntry(List.of(), Duration.ofMillis(1500), null, null, 7, null));
     assertThatThrownBy(
             () -> statements.setLimit(new SetRoleLimit("analysts", "shunter.team_queries", "-1")))
         .hasMessageContaining("expected an integer from 0");

@@ -10,6 +10,7 @@ import dev.shunter.bench.load.LoadDriver;
 import dev.shunter.bench.load.LoadOptions;
 import dev.shunter.bench.load.QueryRecord;
 import dev.shunter.bench.load.RateSearch;
+import dev.shunter.bench.overload.GoodputCheck;
 import dev.shunter.bench.overload.IsolationCheck;
 import dev.shunter.bench.overload.QuadraticQuery;
 import dev.shunter.bench.overload.StartCheck;
@@ -34,14 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +51,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "overload",
     description =
-        "Checks cold starts, a step in load, fairness against heavy queries, and goodput at twice the sustainable rate.")
+        "Checks cold starts, a step in load, fairness against heavy queries, and goodput above the sustainable rate.")
 public final class OverloadCommand implements Callable<Integer> {
   private static final double IDLE_SHARE = 0.01;
   private static final double FAIRNESS_LIMIT = 1.5;
@@ -62,13 +60,12 @@ public final class OverloadCommand implements Callable<Integer> {
   private static final Duration SLOW_TEMPLATE_DURATION = Duration.ofSeconds(2);
 
   private static final Duration PAUSE_DURATION = Duration.ofSeconds(8);
-  private static final String OVERLOAD_STATE = "53000";
-  private static final double TIMELY_MILLIS = 1000;
-  private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
+  private static final int DASHBOARD_QUERY_COUNT = 40 * 12;
 
   private enum Part {
     COLD_START,
     STEP,
+    DASHBOARDS,
     FAIRNESS,
     LONG_QUERIES,
     SLOW_TEMPLATE,
@@ -99,8 +96,15 @@ public final class OverloadCommand implements Callable<Integer> {
   @Option(
       names = "--overload-duration",
       paramLabel = "SECONDS",
-      description = "The time at twice the sustainable rate.")
+      description = "The time above the sustainable rate.")
   private int overloadSeconds = 60;
+
+  @Option(
+      names = "--overload-factors",
+      paramLabel = "FACTOR",
+      description = "The multiples of the sustainable rate.",
+      split = ",")
+  private List<Integer> overloadFactors = List.of(2, 4);
 
   @Option(
       names = "--part",
@@ -156,6 +160,7 @@ public final class OverloadCommand implements Callable<Integer> {
         overloadSeconds,
         analystCount,
         longQuerySeconds,
+        Collections.min(overloadFactors),
         Collections.min(overloadConnectionCounts));
     Mix mix = Mix.readMix(mixName);
     try (BenchEnvironment environment = new BenchEnvironment(environmentOptions)) {
@@ -189,6 +194,9 @@ public final class OverloadCommand implements Callable<Integer> {
               "errors after a step from 1% to the full rate",
               runPhase("step", driver, workload, loadOptions.rate).errorCount(), 0);
         }
+        if (parts.contains(Part.DASHBOARDS)) {
+          checkDashboards(driver, workload);
+        }
         if (parts.contains(Part.FAIRNESS)) {
           checkFairness(environment, driver, workload);
         }
@@ -197,7 +205,7 @@ public final class OverloadCommand implements Callable<Integer> {
       for (int connectionCount :
           parts.contains(Part.OVERLOAD) ? overloadConnectionCounts : List.<Integer>of()) {
         try (LoadDriver driver = createDriver(environment, connectionCount)) {
-          checkOverload(driver, workload, connectionCount + " connections: ");
+          checkOverload(driver, workload, connectionCount);
         }
       }
 
@@ -340,83 +348,46 @@ public final class OverloadCommand implements Callable<Integer> {
           duration);
     }
     if (parts.contains(Part.SLOW_TEMPLATE)) {
-      check.checkSlowTemplate(
-          driver, QuadraticQuery.calibrateQueries(planners.getFirst(), SLOW_TEMPLATE_DURATION));
+      var slowQueries =
+          QuadraticQuery.calibrateQueries(planners.getFirst(), SLOW_TEMPLATE_DURATION);
+      check.checkSlowTemplates(driver, slowQueries, 1);
+      check.checkSlowTemplates(driver, slowQueries, 4);
     }
   }
 
-  private void checkOverload(LoadDriver driver, PeakWorkload workload, String label) {
+  /** Every 5 s, 40 dashboards of 12 queries refresh at once, beside the normal load. */
+  private void checkDashboards(LoadDriver driver, PeakWorkload workload) {
+    AtomicInteger burstCount = new AtomicInteger();
+    List<QueryRecord> records =
+        driver.runLoad(
+            workload::get,
+            second -> {
+              if (burstCount.get() >= (int) (second / 5 + 1) * DASHBOARD_QUERY_COUNT) {
+                return loadOptions.rate;
+              }
+              burstCount.incrementAndGet();
+              return Double.MAX_VALUE;
+            },
+            Duration.ofSeconds(phaseSeconds),
+            LoadDriver.Listener.NONE);
+    checks.requireAtMost(
+        "errors when 40 dashboards refresh at once",
+        printPhase("40 dashboards at once", records).errorCount(),
+        0);
+  }
+
+  private void checkOverload(LoadDriver driver, PeakWorkload workload, int connectionCount) {
     Duration duration = Duration.ofSeconds(phaseSeconds);
     double sustainableRate =
         knownSustainableRate > 0
             ? knownSustainableRate
             : RateSearch.findHighestRate(driver, workload, loadOptions.rate, duration, _ -> {});
-    double normalRate = Math.min(loadOptions.rate, sustainableRate / 2);
-    table.printHeadings();
-    LatencySummary before = runPhase("before overload", driver, workload, normalRate);
-    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(overloadSeconds);
-    List<QueryRecord> records =
-        driver.runLoad(
-            workload,
-            second -> second < overloadSeconds ? 2 * sustainableRate : normalRate,
-            duration.plusSeconds(overloadSeconds).plus(RECOVERY_TIME),
-            LoadDriver.Listener.NONE);
-    List<QueryRecord> overloaded =
-        records.stream().filter(record -> record.scheduledNanos() < endNanos).toList();
-    LatencySummary after =
-        LatencySummary.summarizeRecords(
-            records.stream()
-                .filter(record -> record.scheduledNanos() >= endNanos + RECOVERY_TIME.toNanos())
-                .toList());
-    table.printRow(
-        "twice the sustainable rate", LatencySummary.summarizeRecords(overloaded).getCells());
-    overloaded.stream()
-        .collect(
-            Collectors.groupingBy(
-                record -> record.query().queryClass(), TreeMap::new, Collectors.toList()))
-        .forEach(
-            (queryClass, classRecords) ->
-                table.printRow(
-                    "  " + queryClass.getLabel(),
-                    LatencySummary.summarizeRecords(classRecords).getCells()));
-    table.printRow(
-        "  those answered",
-        LatencySummary.summarizeRecords(
-                overloaded.stream().filter(record -> record.error() == null).toList())
-            .getCells());
-    table.printRow("from 5 s after overload", after.getCells());
-    ErrorReport.printErrors(records);
-    List<QueryRecord> refusals =
-        overloaded.stream()
-            .filter(
-                record ->
-                    record.error() != null && record.error().sqlState().equals(OVERLOAD_STATE))
-            .toList();
-    table.printRow(
-        "wait in the driver",
-        LatencySummary.summarizeLatencies(
-                overloaded.stream()
-                    .mapToDouble(record -> (record.startNanos() - record.scheduledNanos()) / 1e6))
-            .getCells());
-    checks.requireAtLeast(
-        label + "answers within 1 s per second / sustainable rate",
-        overloaded.stream().filter(record -> record.getLatencyMillis() <= TIMELY_MILLIS).count()
-            / sustainableRate
-            / overloadSeconds,
-        0.9);
-    checks.requireAtMost(
-        label + "errors other than " + OVERLOAD_STATE,
-        LatencySummary.summarizeRecords(overloaded).errorCount() - refusals.size(),
-        0);
-    checks.requireAtMost(
-        label + "milliseconds until a refusal, median",
-        LatencySummary.summarizeLatencies(
-                refusals.stream()
-                    .mapToDouble(record -> (record.endNanos() - record.scheduledNanos()) / 1e6))
-            .p50Millis(),
-        100);
-    checks.requireAtMost(
-        label + "p99 from 5 s after overload / before", after.p99Millis() / before.p99Millis(), 2);
+    var check =
+        new GoodputCheck(
+            checks, workload, sustainableRate, duration, Duration.ofSeconds(overloadSeconds));
+    for (int factor : overloadFactors) {
+      check.checkOverload(driver, factor, "%dx, %d connections".formatted(factor, connectionCount));
+    }
   }
 
   private LatencySummary runPhase(

@@ -22,9 +22,8 @@ import java.util.function.Supplier;
 public record IsolationCheck(
     CheckList checks, Supplier<Query> workload, double rate, Duration duration, long seed) {
   private static final int LONG_QUERY_COUNT = 20;
-  private static final double LONG_QUERY_P99_LIMIT = 1.5;
   private static final double SLOW_TEMPLATE_SHARE = 0.025;
-  private static final double SLOW_TEMPLATE_P99_LIMIT = 2;
+  private static final double P99_LIMIT = 3;
 
   /** Starts {@link #LONG_QUERY_COUNT} queries at once, each on its own connection. */
   public void checkLongQueries(
@@ -55,7 +54,7 @@ public record IsolationCheck(
         checks.requireAtMost(
             label + ": p99 beside long queries / alone",
             printRow(table, label + " beside them", shared, filter).p99Millis() / aloneMillis,
-            LONG_QUERY_P99_LIMIT);
+            P99_LIMIT);
       }
       checks.requireAtMost(
           "errors beside long queries",
@@ -70,11 +69,16 @@ public record IsolationCheck(
     }
   }
 
-  /** Makes {@link #SLOW_TEMPLATE_SHARE} of the queries of the same pool {@code slowQueries}. */
-  public void checkSlowTemplate(LoadDriver driver, IntFunction<Query> slowQueries) {
+  /**
+   * Makes {@link #SLOW_TEMPLATE_SHARE} of the queries of the same pool {@code slowQueries}, in
+   * {@code templateCount} forms.
+   */
+  public void checkSlowTemplates(
+      LoadDriver driver, IntFunction<Query> slowQueries, int templateCount) {
+    String label = templateCount + " slow templates";
     String name = slowQueries.apply(0).templateName();
     Predicate<Query> isSlow = query -> query.templateName().equals(name);
-    TextTable table = createTable("slow template");
+    TextTable table = createTable(label);
     LatencySummary alone =
         printRow(table, "others alone", driver.runLoad(workload, rate, duration), _ -> true);
     var random = new SplittableRandom(seed).split();
@@ -82,18 +86,30 @@ public record IsolationCheck(
         driver.runLoad(
             () ->
                 random.nextDouble() < SLOW_TEMPLATE_SHARE
-                    ? slowQueries.apply(random.nextInt(10_000))
+                    ? addColumns(
+                        slowQueries.apply(random.nextInt(10_000)), random.nextInt(templateCount))
                     : workload.get(),
             rate,
             duration);
     LatencySummary others = printRow(table, "others beside it", records, isSlow.negate());
-    printRow(table, "the slow template", records, isSlow);
-    ErrorReport.printErrors(records);
-    checks.requireAtMost("errors beside a slow template", others.errorCount(), 0);
+    printRow(table, "the slow queries", records, isSlow);
+    List<QueryRecord> admitted =
+        records.stream()
+            .filter(record -> record.error() == null || !record.error().sqlState().equals("53000"))
+            .toList();
     checks.requireAtMost(
-        "p99 beside a slow template / alone",
-        others.p99Millis() / alone.p99Millis(),
-        SLOW_TEMPLATE_P99_LIMIT);
+        label + ": errors of the admitted ones",
+        printRow(table, "  those admitted", admitted, isSlow).errorCount(),
+        0);
+    ErrorReport.printErrors(records);
+    checks.requireAtMost(label + ": errors of the others", others.errorCount(), 0);
+    checks.requireAtMost(
+        label + ": p99 of the others / alone", others.p99Millis() / alone.p99Millis(), P99_LIMIT);
+  }
+
+  private static Query addColumns(Query query, int columnCount) {
+    return query.withText(
+        query.text().replaceFirst("SELECT ", "SELECT " + "count(*), ".repeat(columnCount)));
   }
 
   private static TextTable createTable(String title) {

@@ -70,7 +70,6 @@ final class ManagedBackend implements AutoCloseable {
       hostRecordRemoval = UnusedHostRecord.startRemoval(primaryStore);
     }
     backend.enableMerging();
-    backend.getQueue().recordRecovery();
     backend.getQueue().setQueuedLimit(configuration.commonKeys().maxQueued());
     backend.getCopies().setByteLimit(configuration.commonKeys().getCopyByteLimit());
     // Every member may use one connection before it has a lease.

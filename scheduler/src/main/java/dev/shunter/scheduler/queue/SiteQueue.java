@@ -3,6 +3,7 @@ package dev.shunter.scheduler.queue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import dev.shunter.core.connector.BackendOverloadedException;
 import dev.shunter.core.connector.SpareConnections;
 import dev.shunter.core.error.SqlException;
@@ -20,9 +21,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The queue of one site on this node. {@link StartRule} decides which requests may start, {@link
- * UserQueue} their order, and {@link RefusalRule} which queries are refused. The queue cancels
- * nothing. Thread-safe; no method blocks.
+ * The queue of one backend on this node. {@link StartRule} decides which requests may start, and
+ * {@link UserQueue} their order. The queue cancels nothing, and refuses only by declared limits.
+ * Thread-safe; no method blocks.
  *
  * <p>A slot is either used for one statement, whose owner waits for nothing else, or held while its
  * owner waits for other sites. Held slots are acquired in the order of the sites' names, and while
@@ -38,7 +39,6 @@ public final class SiteQueue {
   private final ObjLongConsumer<Runnable> timer;
   private final StartRule rule;
   private final UpkeepRule upkeep;
-  private final RefusalRule refusals;
   private final Flows flows = new Flows();
 
   /** The users that have slots or wait. */
@@ -47,6 +47,7 @@ public final class SiteQueue {
   private final List<Slot> grantedSlots = new ArrayList<>();
   private volatile QueueLimits limits;
   private UserShares shares = new UserShares();
+  private @Nullable Integer queuedLimit;
   private int activeCount;
   private int queuedCount;
   private int queuedQueryCount;
@@ -68,11 +69,6 @@ public final class SiteQueue {
     clock = nanoClock;
     rule = new StartRule(clock.getAsLong());
     upkeep = new UpkeepRule(clock.getAsLong());
-    refusals = new RefusalRule(clock.getAsLong());
-  }
-
-  String getSiteName() {
-    return siteName;
   }
 
   /** Until this call, all users have equal shares. */
@@ -80,11 +76,11 @@ public final class SiteQueue {
     shares = userShares;
   }
 
-  /** Sets the site's declared {@code max_queued}; with null, see {@link Overflow}. */
+  /** Sets the site's declared {@code max_queued}, or null for none. */
   public synchronized void setQueuedLimit(@Nullable Integer newLimit) {
     checkArgument(
         newLimit == null || newLimit > 0, "newLimit must be positive, but is %s", newLimit);
-    refusals.setQueuedLimit(newLimit);
+    queuedLimit = newLimit;
   }
 
   /** Sets the least time that the site takes to answer a request. */
@@ -152,31 +148,41 @@ public final class SiteQueue {
    * Decides on a query before it has caused work anywhere. Its requests are never refused later.
    *
    * @param timeoutNanos the query's {@code queue_timeout}; 0 for none
-   * @throws SqlException 53000 if the queue is beyond a limit
+   * @throws SqlException 53000 if the queue is beyond a declared limit
    */
   public synchronized void admitQuery(SlotRequest request, long timeoutNanos) {
     if (queuedCount > 0
         && users.get(request.user()) instanceof UserQueue user
-        && refusals.findReason(
-                request,
-                user,
-                new RefusalRule.Backlog(queuedQueryCount, countWaitingFlows()),
-                timeoutNanos,
-                clock.getAsLong())
-            instanceof String reason
+        && findExceededLimit(request, user, timeoutNanos) instanceof String reason
         && !(user.getWaiters(request.toHeld()).isEmpty()
             && testArrival(request, slot -> canStart(slot, slot.arrivalNanos)))) {
       throw createOverloadError(reason);
     }
   }
 
-  /** Records the planner's start or the end of an outage, after which backlogs are temporary. */
-  public synchronized void recordRecovery() {
-    refusals.recordRecovery(clock.getAsLong());
-  }
-
-  synchronized boolean isRecovering() {
-    return refusals.isRecovering(clock.getAsLong());
+  /** Looks only at the waiters of the request's user and flow, so no other backlog refuses it. */
+  private @Nullable String findExceededLimit(
+      SlotRequest request, UserQueue user, long timeoutNanos) {
+    if (timeoutNanos == 0 && queuedLimit == null) {
+      return null;
+    }
+    long nowNanos = clock.getAsLong();
+    int ownCount = 0;
+    long waitNanos = 0;
+    for (Slot waiter :
+        Iterables.concat(user.getWaiters(request), user.getWaiters(request.toHeld()))) {
+      waitNanos = Math.max(waitNanos, nowNanos - waiter.arrivalNanos);
+      ownCount += waiter.queryCount;
+    }
+    if (timeoutNanos > 0 && waitNanos > timeoutNanos) {
+      return "an earlier execution of this statement has been waiting for %d ms, and queue_timeout is %d ms"
+          .formatted(waitNanos / 1_000_000, timeoutNanos / 1_000_000);
+    }
+    return queuedLimit != null
+            && queuedQueryCount >= queuedLimit
+            && ownCount + 1 >= queuedQueryCount / countWaitingFlows()
+        ? "%d queries are waiting, and max_queued is %d".formatted(queuedQueryCount, queuedLimit)
+        : null;
   }
 
   public SqlException createOverloadError(String reason) {
@@ -441,7 +447,6 @@ public final class SiteQueue {
     slot.initialSizeNanos = slot.getSizeNanos(nowNanos);
     slot.startNanos = nowNanos;
     removeWaiter(slot, State.GRANTED, nowNanos);
-    refusals.recordStarts(slot.queryCount);
     slot.user.grantedCount++;
     slot.user.lastGrantIndex = grantCount++;
     grantedSlots.add(slot);

@@ -14,7 +14,7 @@ public final class UserShares {
     shares.compute(user, (_, _) -> share == 1 ? null : share);
   }
 
-  int getShare(String user) {
+  public int getShare(String user) {
     return shares.getOrDefault(user, 1);
   }
 }

@@ -1,19 +1,22 @@
 package dev.shunter.scheduler.queue;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.shunter.core.error.SqlException;
+import dev.shunter.scheduler.admission.AdmissionQueue;
+import dev.shunter.scheduler.admission.Ticket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** A queue in front of a backend whose cores are shared equally, in steps of one millisecond. */
+/**
+ * The admission queue and the queue of a backend whose cores are shared equally, in steps of one
+ * millisecond.
+ */
 final class SimulatedSite {
   static final int CORE_COUNT = 8;
 
@@ -27,8 +30,10 @@ final class SimulatedSite {
     /** The time until which the statement waits for a lock. */
     int lockEndMillis;
 
-    private TemplateAdmission.Connection connection;
+    private Ticket ticket;
     private int sendMillis;
+    private int admissionMillis;
+    private int queuedMillis;
     private double workMillis;
     private double remainingMillis;
     private CompletableFuture<Boolean> grant;
@@ -47,8 +52,8 @@ final class SimulatedSite {
   /** The queries that wait in the client for a connection. */
   private final Queue<Query> unsent = new ArrayDeque<>();
 
-  /** By user; the connection that was returned last is used first. */
-  private final Map<String, Deque<TemplateAdmission.Connection>> idleConnections = new HashMap<>();
+  /** The users of the open connections that run no query. */
+  private final Multiset<String> idleConnections = HashMultiset.create();
 
   private int idleConnectionCount = Integer.MAX_VALUE;
   private final List<Query> waiting = new ArrayList<>();
@@ -56,7 +61,8 @@ final class SimulatedSite {
   private final SplittableRandom random = new SplittableRandom(1);
   private int nowMillis;
   private final SimulatedTimer timer = new SimulatedTimer();
-  private final TemplateAdmission admission = new TemplateAdmission(timer::getNanoTime);
+  private final AdmissionQueue admission =
+      new AdmissionQueue(shares, timer::getNanoTime, timer::scheduleAction);
   final SiteQueue queue =
       timer.createQueue(new QueueLimits(64, Math.ceilDiv(4 * CORE_COUNT, 3), true));
 
@@ -68,7 +74,8 @@ final class SimulatedSite {
   void openPool(int connectionCount) {
     idleConnectionCount = connectionCount;
     for (int index = 0; index < connectionCount; index++) {
-      getIdleConnections("pool").push(admission.openConnection("pool"));
+      admission.addConnection("pool");
+      idleConnections.add("pool");
     }
   }
 
@@ -106,36 +113,22 @@ final class SimulatedSite {
   private void sendQuery(Query query) {
     idleConnectionCount--;
     String user = query.request.user();
-    query.connection =
-        Objects.requireNonNullElseGet(
-            getIdleConnections(user).poll(), () -> admission.openConnection(user));
-    try {
-      query.connection.startQuery(query.request.flowKey(), () -> List.of(queue));
-    } catch (SqlException _) {
-      query.isRefused = true;
-      returnConnection(query);
-      return;
+    if (!idleConnections.remove(user)) {
+      admission.addConnection(user);
     }
-    try {
-      queue.admitQuery(query.request, timeoutMillis * 1_000_000L);
-      enqueue(query);
-    } catch (SqlException _) {
-      query.isRefused = true;
-      finishQuery(query);
+    query.sendMillis = nowMillis;
+    query.ticket = admission.enqueue(user, query.request.flowKey(), false);
+    if (!tryStart(query)) {
+      waiting.add(query);
     }
-  }
-
-  private Deque<TemplateAdmission.Connection> getIdleConnections(String user) {
-    return idleConnections.computeIfAbsent(user, _ -> new ArrayDeque<>());
   }
 
   private void finishQuery(Query query) {
-    query.connection.finishQuery();
-    returnConnection(query);
-  }
-
-  private void returnConnection(Query query) {
-    getIdleConnections(query.request.user()).push(query.connection);
+    admission.release(
+        query.ticket,
+        !query.isRefused,
+        new AdmissionQueue.Delay(query.queuedMillis * 1_000_000L, 0));
+    idleConnections.add(query.request.user());
     idleConnectionCount++;
   }
 
@@ -162,25 +155,43 @@ final class SimulatedSite {
     return latencies[(int) (0.99 * latencies.length)];
   }
 
-  private void enqueue(Query query) {
-    query.sendMillis = nowMillis;
+  /** Returns whether the query has started or was refused. */
+  private boolean tryStart(Query query) {
+    CompletableFuture<Boolean> admissionGrant = query.ticket.getGrant();
+    if (query.slot == null
+        && admissionGrant.isDone()
+        && !(admissionGrant.join() && tryEnqueue(query))) {
+      return refuseQuery(query);
+    }
+    if (query.slot != null && query.grant.isDone()) {
+      running.add(query);
+      queue.startStatement(query.slot);
+      return true;
+    }
+    query.queuedMillis = query.slot == null ? 0 : nowMillis - query.admissionMillis;
+    return timeoutMillis > 0 && nowMillis - query.sendMillis >= timeoutMillis && refuseQuery(query);
+  }
+
+  private boolean tryEnqueue(Query query) {
+    try {
+      queue.admitQuery(query.request, timeoutMillis * 1_000_000L);
+    } catch (SqlException _) {
+      return false;
+    }
+    query.admissionMillis = nowMillis;
     query.remainingMillis = query.workMillis;
     query.grant = new CompletableFuture<>();
     query.slot = queue.enqueue(query.request, query.grant);
-    waiting.add(query);
+    return true;
   }
 
-  private boolean tryStart(Query query) {
-    if (query.grant.isDone()) {
-      running.add(query);
-      queue.startStatement(query.slot);
-    } else if (timeoutMillis > 0 && nowMillis - query.sendMillis >= timeoutMillis) {
+  private boolean refuseQuery(Query query) {
+    if (query.slot != null) {
       queue.release(query.slot);
-      query.isRefused = true;
-      finishQuery(query);
-      return true;
     }
-    return query.grant.isDone();
+    query.isRefused = true;
+    finishQuery(query);
+    return true;
   }
 
   private boolean tryFinish(Query query, double progressMillis) {

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** The clock and the timer of queues under test. */
-final class SimulatedTimer {
+public final class SimulatedTimer {
   private record Task(long dueNanos, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -16,18 +16,18 @@ final class SimulatedTimer {
   private long elapsedNanos;
 
   SiteQueue createQueue(QueueLimits limits) {
-    return new SiteQueue(
-        "site",
-        limits,
-        this::getNanoTime,
-        (action, delayNanos) -> tasks.add(new Task(elapsedNanos + delayNanos, action)));
+    return new SiteQueue("site", limits, this::getNanoTime, this::scheduleAction);
   }
 
-  long getNanoTime() {
+  public void scheduleAction(Runnable action, long delayNanos) {
+    tasks.add(new Task(elapsedNanos + delayNanos, action));
+  }
+
+  public long getNanoTime() {
     return ORIGIN_NANOS + elapsedNanos;
   }
 
-  void advanceTime(long nanos) {
+  public void advanceTime(long nanos) {
     elapsedNanos += nanos;
     while (!tasks.isEmpty() && tasks.peek().dueNanos <= elapsedNanos) {
       tasks.poll().action.run();

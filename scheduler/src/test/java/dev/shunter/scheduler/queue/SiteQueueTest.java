@@ -59,7 +59,6 @@ class SiteQueueTest {
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
   void coldBackendCausesNoRefusal(int connectionCount) {
-    site.queue.recordRecovery();
     site.openPool(connectionCount);
     for (int second = 1; second <= 10; second++) {
       site.speed = 0.01 * second * second;
@@ -74,7 +73,6 @@ class SiteQueueTest {
   @ParameterizedTest
   @ValueSource(ints = {300, 5000})
   void slowStartCausesNoRefusal(int connectionCount) {
-    site.queue.recordRecovery();
     site.openPool(connectionCount);
     site.speed = 0.4;
     runLookups(25, 0.5);
@@ -120,7 +118,7 @@ class SiteQueueTest {
     assertThat(site.queries).noneMatch(query -> query.isRefused && query.arrivalMillis > 13_000);
   }
 
-  /** KC9: a pool whose connections are all busy is a closed loop, which cannot overload a site. */
+  /** A pool whose connections are always busy is a closed loop, which cannot overload a site. */
   @ParameterizedTest
   @ValueSource(ints = {100, 300, 600, 2000})
   void exhaustedPoolIsServedAtTheSiteCapacity(int connectionCount) {
@@ -174,9 +172,9 @@ class SiteQueueTest {
   /** KC10. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void overloadIsRefusedBeforeQueriesTimeOut(boolean isRecovering) {
-    if (isRecovering) {
-      site.queue.recordRecovery();
+  void overloadIsRefusedBeforeQueriesTimeOut(boolean isCold) {
+    if (!isCold) {
+      runLookups(3, 0.3);
     }
     site.runSeconds(40, () -> site.addArrivals("pool", site.queries.size() % 20, 200, 80));
     site.runSeconds(60, () -> {});
@@ -236,7 +234,6 @@ class SiteQueueTest {
         .isPositive();
   }
 
-  /** KC9: a full pool looks like a closed loop, so its client must declare a timeout. */
   @ParameterizedTest
   @ValueSource(ints = {300, 3500, 5000})
   void overloadKeepsTheGoodputAndEndsAtOnce(int connectionCount) {
@@ -251,8 +248,8 @@ class SiteQueueTest {
     assertOverloadKeepsTheGoodput(connectionCount);
   }
 
+  /** KC9. */
   @Test
-  @KnownBug(id = "KC9", symptom = "queries answered within 1 s")
   void overloadBehindAFullPoolKeepsTheGoodputByDefault() {
     assertOverloadKeepsTheGoodput(300);
   }
@@ -379,10 +376,9 @@ class SiteQueueTest {
     assertThatOnlySlowQueriesAreAffected();
   }
 
-  /** Clients with their own connections and different reports look the same (STR881). */
+  /** HIST60. */
   @ParameterizedTest
   @CsvSource({"3, 32, 20, 2000", "4, 213, 30, 2000", "20, 213, 30, 2000", "5, 213, 100, 1000000"})
-  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
   void severalSlowTemplatesLeaveTheirPoolToTheOthers(
       int templateCount, int connectionCount, int rate, int workMillis) {
     site.openPool(connectionCount);
@@ -396,16 +392,6 @@ class SiteQueueTest {
   void slowTemplateLeavesASmallPoolToTheOthers() {
     site.openPool(10);
     runBesideLookups(10, 2000);
-    assertThatOnlySlowQueriesAreAffected();
-  }
-
-  /** The long statements of a cold site look the same, and must be served. */
-  @Test
-  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
-  void slowTemplateLeavesItsPoolToTheOthersDuringARecovery() {
-    site.queue.recordRecovery();
-    site.openPool(213);
-    runBesideLookups(30, 2000);
     assertThatOnlySlowQueriesAreAffected();
   }
 
@@ -459,6 +445,7 @@ class SiteQueueTest {
 
   @Test
   void distinctStatementsThatOverloadASiteAreRefused() {
+    runLookups(3, 0.3);
     site.runSeconds(10, () -> site.addArrivals("pool", site.queries.size(), 300, 80));
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }

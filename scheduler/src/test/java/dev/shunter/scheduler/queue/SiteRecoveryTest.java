@@ -2,7 +2,6 @@ package dev.shunter.scheduler.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunter.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** KC3, LIM22: a site is slow for a while after a start. All times are simulated. */
@@ -20,24 +19,25 @@ class SiteRecoveryTest {
 
   @Test
   void warmSiteRefusesASlowStatementWithinTenSeconds() {
+    runBesideLookups(3, 10);
     runBesideLookups(10, 5000);
     assertThat(site.queries).anyMatch(query -> query.isRefused);
   }
 
   @Test
-  void recoveredSiteRefusesASlowStatementOnlyAfterThirtySeconds() {
-    site.queue.recordRecovery();
-    runBesideLookups(29, 5000);
+  void coldSiteRefusesOnlyTheSlowStatementOnceItWaitsForSeconds() {
+    runBesideLookups(6, 5000);
     assertThat(site.queries).noneMatch(query -> query.isRefused);
-    runBesideLookups(2, 5000);
-    assertThat(site.queries).anyMatch(query -> query.isRefused);
+    runBesideLookups(25, 5000);
+    assertThat(site.queries)
+        .filteredOn(query -> query.isRefused)
+        .isNotEmpty()
+        .allMatch(query -> query.request.flowKey() == 1);
   }
 
   /** KC3: the backend has 1% of its speed for 35 s, and then drains its backlog within 20 s. */
   @Test
-  @KnownBug(id = "KC3", symptom = "refused queries of a cold site")
   void backendThatWarmsUpSlowlyCausesNoRefusal() {
-    site.queue.recordRecovery();
     Runnable arrivals = () -> site.addArrivals("pool", site.queries.size() % 20, 200, 10);
     site.speed = 0.01;
     site.runSeconds(35, arrivals);
@@ -48,9 +48,7 @@ class SiteRecoveryTest {
 
   /** LIM22: a load of 80% meets half of the capacity, so the larger template waits in the queue. */
   @Test
-  @KnownBug(id = "LIM22", symptom = "refused queries of a cold site")
   void coldBacklogMakesNoTemplateSlow() {
-    site.queue.recordRecovery();
     site.openPool(213);
     Runnable arrivals =
         () -> {

@@ -8,7 +8,6 @@ import dev.shunter.access.UserDirectory;
 import dev.shunter.access.team.TeamQueue;
 import dev.shunter.access.view.ViewStore;
 import dev.shunter.catalog.CatalogSnapshot;
-import dev.shunter.catalog.backend.BackendDirectory;
 import dev.shunter.configuration.Durations;
 import dev.shunter.configuration.ServerConfiguration;
 import dev.shunter.core.catalog.View;
@@ -25,17 +24,13 @@ import dev.shunter.pgwire.LocalConnection;
 import dev.shunter.pgwire.Login;
 import dev.shunter.pgwire.Session;
 import dev.shunter.pgwire.SessionFactory;
-import dev.shunter.scheduler.queue.SiteQueue;
-import dev.shunter.scheduler.queue.TemplateAdmission;
 import dev.shunter.scheduler.queue.UserShares;
-import dev.shunter.sql.QueryTemplate;
 import dev.shunter.tables.SavedTables;
 import dev.shunter.tables.TableSpace;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -57,9 +52,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   private final Map<Integer, ClientSession> sessions = new ConcurrentHashMap<>();
   private final Multiset<String> sessionCounts = ConcurrentHashMultiset.create();
   private final Multiset<String> runningQueryCounts = ConcurrentHashMultiset.create();
-  private final TemplateAdmission admission = new TemplateAdmission(System::nanoTime);
-  private final Map<Integer, TemplateAdmission.Connection> admissionsByProcessId =
-      new ConcurrentHashMap<>();
+  private final SessionAdmission admission;
   private final UserShares userShares;
   private final TeamQueue teams;
   private final ClusterSessions clusterSessions;
@@ -95,6 +88,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
             services.accounts(),
             services.cluster()::getWriteFormat);
     userShares = services.executor().getUserShares();
+    admission = new SessionAdmission(userShares);
     nodeConnectionLimit = services.configuration().getConfiguration().listen().maxConnections();
     this.outcomeListener = outcomeListener;
     teams = new TeamQueue(services.cluster(), services.nodeName());
@@ -160,7 +154,7 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
     ClientSession session =
         new ClientSession(this, services, connection, user, createDefaultSettings(user));
     sessionCounts.add(userName);
-    admissionsByProcessId.put(connection.getProcessId(), admission.openConnection(userName));
+    admission.addSession(connection.getProcessId(), userName);
     userShares.setShare(userName, user.limits().queueShare());
     sessions.put(connection.getProcessId(), session);
     return session;
@@ -182,13 +176,10 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   synchronized void removeSession(ClientSession session) {
     sessions.remove(session.getProcessId());
     sessionCounts.remove(session.user.getSessionUser().name());
-    if (admissionsByProcessId.remove(session.getProcessId())
-        instanceof TemplateAdmission.Connection connection) {
-      connection.close();
-    }
+    admission.removeSession(session.getProcessId());
   }
 
-  /** Runs a query of an open session, within the limits of its user, team and template. */
+  /** Runs a query of an open session, within the limits of its user, its team and this planner. */
   <T> T runCounted(ClientSession session, Supplier<T> query) {
     User user = session.user.getAccountUser();
     services.executor().recordClientQuery();
@@ -202,36 +193,14 @@ public final class SessionManager implements SessionFactory, AutoCloseable {
   }
 
   private <T> T runAdmitted(ClientSession session, QueryLimits limits, Supplier<T> query) {
-    QueryTemplate template = session.getRunningTemplate();
-    // A pool's validation query is no template that a slow one could displace.
-    if (!SessionAnalysis.readsBackend(template)) {
+    // A pool's validation query, and an operator's look at the system views, never wait.
+    if (!SessionAnalysis.readsBackend(session.getRunningTemplate())) {
       return query.get();
     }
+    Supplier<T> admitted = () -> admission.runQuery(session, limits.waitsOnOverload(), query);
     return limits.team() instanceof QueryLimits.TeamLimit team
-        ? teams.runQuery(
-            team,
-            session.settings.getValues().getQueueTimeout(),
-            () -> runWithinTemplateLimit(session, query))
-        : runWithinTemplateLimit(session, query);
-  }
-
-  private <T> T runWithinTemplateLimit(ClientSession session, Supplier<T> query) {
-    QueryTemplate template = session.getRunningTemplate();
-    TemplateAdmission.Connection connection =
-        Objects.requireNonNull(admissionsByProcessId.get(session.getProcessId()));
-    connection.startQuery(template.getFingerprint(), () -> listQueues(template));
-    try {
-      return query.get();
-    } finally {
-      connection.finishQuery();
-    }
-  }
-
-  private List<SiteQueue> listQueues(QueryTemplate template) {
-    return SessionAnalysis.listBackends(template).stream()
-        .filter(name -> !name.equals(BackendDirectory.SYSTEM_BACKEND))
-        .map(name -> services.backends().getBackend(name).getQueue())
-        .toList();
+        ? teams.runQuery(team, session.settings.getValues().getQueueTimeout(), admitted)
+        : admitted.get();
   }
 
   void publishOutcome(StatementOutcome outcome) {

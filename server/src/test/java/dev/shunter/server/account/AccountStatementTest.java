@@ -183,6 +183,7 @@ class AccountStatementTest extends AuditedNodeFixture {
             .put("GRANT CREATE ON SCHEMA \"sales.salaries\" TO ana", "0A000")
             .put("REVOKE USAGE ON SCHEMA sales FROM analysts", "0A000")
             .put("ALTER ROLE analysts SET shunter.queue_share = 0", "22023")
+            .put("ALTER ROLE analysts SET shunter.wait_on_overload = sometimes", "22023")
             .buildOrThrow();
     statesByText.forEach(
         (text, state) -> assertThat(catchState(admin, text)).as(text).isEqualTo(state));

@@ -4,7 +4,11 @@ import static dev.shunter.server.TestNode.catchState;
 import static dev.shunter.server.TestNode.runSql;
 import static dev.shunter.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
 import java.nio.file.Path;
@@ -15,60 +19,96 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(300)
 class SlowTemplateTest {
   private static final String REPORT = "SELECT max(parent) FROM store.a WHERE id < %d";
   private static final String LOOKUP = "SELECT id FROM sales.orders WHERE id = 1";
+  private static final String ACTIVE =
+      "SELECT count(*) FROM pg_stat_activity WHERE usename = 'ana' AND state = 'active'";
+  private static final int POOL_SIZE = 32;
+  private static final int ADMITTED_COUNT = 20;
 
   /** REV1: the reports change between their plans, all of which stall. */
   @Test
-  void refusesASlowTemplateOnAConnectionThatServesOthers(@TempDir Path directory) throws Exception {
+  void refusesASlowTemplateThatFillsAPoolUnlessItsRoleWaits(@TempDir Path directory)
+      throws Exception {
     var backend = new StallingBackend(directory, 64);
     String configuration =
         TestNode.BASE_CONFIGURATION + "  store: {type: stalling}\nexploration: {query_share: 0}\n";
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
         var node = new TestNode(directory, configuration, new MemoryBackend(), backend);
-        Connection shared = node.connect("admin")) {
-      waitUntil(() -> runSql(shared, REPORT.formatted(2)));
-      backend.shouldStall = _ -> true;
-      List<Future<String>> reports = new ArrayList<>();
-      for (int index = 0; index < 16; index++) {
-        String report = REPORT.formatted(3 + index);
-        reports.add(clients.submit(() -> runQuery(node, report)));
-      }
-      List<Connection> idleConnections = new ArrayList<>();
-      for (int index = 0; index < 8; index++) {
-        idleConnections.add(node.connect("admin"));
-      }
+        Connection admin = node.connect("admin")) {
+      waitUntil(() -> runSql(admin, "GRANT SELECT ON store.a TO analysts"));
+      runSql(admin, "ALTER ROLE analysts SET shunter.wait_on_overload = on");
+      List<Connection> pool = new ArrayList<>();
+      try {
+        for (int index = 0; index < POOL_SIZE; index++) {
+          pool.add(node.connect("ana"));
+        }
+        Connection shared = pool.getLast();
+        runSql(shared, REPORT.formatted(2));
+        runSql(shared, REPORT.formatted(2));
+        runLookups(shared);
 
-      // No template counts as slow in the first 30 s of a planner.
-      waitUntil(
-          () ->
-              assertThat(
-                      catchState(
-                          shared,
-                          "RESET statement_timeout",
-                          LOOKUP,
-                          "SET statement_timeout = '100ms'",
-                          REPORT.formatted(2)))
-                  .isEqualTo("53000"));
+        backend.shouldStall = _ -> true;
+        List<Future<String>> admitted = startReports(clients, pool, 0, ADMITTED_COUNT);
+        waitUntil(() -> assertThat(runSql(admin, ACTIVE)).containsExactly("" + ADMITTED_COUNT));
+        runLookups(shared);
+        List<Future<String>> waiting = startReports(clients, pool, ADMITTED_COUNT, POOL_SIZE - 1);
+        waitUntil(() -> assertThat(runSql(admin, ACTIVE)).containsExactly("" + (POOL_SIZE - 1)));
+        runLookups(shared);
+        assertThat(waiting).noneMatch(Future::isDone);
 
-      assertThat(runSql(shared, "RESET statement_timeout", LOOKUP)).containsExactly("1");
-      backend.resumeStatementsUnless(_ -> false);
-      for (Connection connection : idleConnections) {
-        connection.close();
-      }
-      for (Future<String> report : reports) {
-        assertThat(report.get()).isNull();
+        runSql(shared, "SET shunter.queue_timeout = '50ms'");
+        assertThatThrownBy(() -> runSql(shared, REPORT.formatted(2)))
+            .hasMessageContainingAll("the planner or backend \"store\"", "queue_timeout of 50 ms");
+        runSql(shared, "RESET ALL", "SET statement_timeout = '50ms'");
+        assertThat(catchState(shared, REPORT.formatted(2))).isEqualTo("57014");
+        waitUntil(() -> runSql(shared, "RESET ALL"));
+
+        runSql(admin, "ALTER ROLE analysts RESET shunter.wait_on_overload");
+        while (waiting.stream().noneMatch(Future::isDone)) {
+          assertThat(runSql(shared, LOOKUP)).containsExactly("1");
+        }
+        backend.resumeStatementsUnless(_ -> false);
+        assertThat(Lists.transform(waiting, Futures::getUnchecked))
+            .contains("53000")
+            .isSubsetOf("53000", null);
+        assertThat(Lists.transform(admitted, Futures::getUnchecked)).containsOnlyNulls();
+      } finally {
+        backend.resumeStatementsUnless(_ -> false);
+        for (Connection connection : pool) {
+          connection.close();
+        }
       }
     }
   }
 
-  private static String runQuery(TestNode node, String text) throws SQLException {
-    try (Connection connection = node.connect("admin")) {
-      return catchState(connection, text);
+  /**
+   * Returns once the look-ups have followed each other closely for longer than a backlog may last.
+   */
+  private static void runLookups(Connection connection) throws SQLException {
+    Stopwatch sinceGap = Stopwatch.createStarted();
+    while (sinceGap.elapsed(TimeUnit.SECONDS) < 3) {
+      Stopwatch lookup = Stopwatch.createStarted();
+      assertThat(runSql(connection, LOOKUP)).containsExactly("1");
+      if (lookup.elapsed(TimeUnit.MILLISECONDS) > 450) {
+        sinceGap.reset().start();
+      }
     }
+  }
+
+  private static List<Future<String>> startReports(
+      ExecutorService clients, List<Connection> pool, int startIndex, int endIndex) {
+    return IntStream.range(startIndex, endIndex)
+        .mapToObj(
+            index -> clients.submit(() -> catchState(pool.get(index), REPORT.formatted(3 + index))))
+        .toList();
   }
 }

@@ -21,6 +21,7 @@ abstract class UpgradeFixture {
   static final List<String> NEW_STATEMENTS =
       List.of(
           "ALTER ROLE analysts SET shunter.team_queries = 5",
+          "ALTER ROLE analysts SET shunter.wait_on_overload = on",
           "GRANT IMPERSONATE ON ROLE analysts TO ana",
           "GRANT EXECUTE ON FUNCTION sales.native_query TO analysts",
           "SET ROLE analysts; CREATE VIEW reports.of_role AS SELECT 1",
@@ -86,7 +87,8 @@ abstract class UpgradeFixture {
       assertThat(
               cluster.runSql(
                   planner, "admin", "SELECT rolconfig FROM pg_roles WHERE rolname = 'analysts'"))
-          .containsExactly("{statement_timeout=5min,shunter.team_queries=5}");
+          .containsExactly(
+              "{statement_timeout=5min,shunter.team_queries=5,shunter.wait_on_overload=true}");
       assertThat(cluster.runSql(planner, "ana", "TABLE reports.of_role")).containsExactly("1");
       assertThat(cluster.runSql(planner, "ana", "TABLE reports.saved")).containsExactly("2");
       assertThat(cluster.runSql(planner, "ana", "TABLE reports.refreshed"))

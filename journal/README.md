@@ -71,7 +71,9 @@ A partly superseded entry says which claims no longer hold.
 - [standbys](standbys.md): States between planners, adoption without a reload, and bulk changes.
 - [shared-budget](shared-budget.md): One budget for several publishers.
 - [ranged-loads](ranged-loads.md): Loading a large table as ranges.
-- [size-queue](size-queue.md): One queue rule by size.
+- [admission-queue](admission-queue.md): One queue of whole queries, limited by measured waits, and when it refuses.
+- [idle-capacity](idle-capacity.md): The queues of backends and the CPU, which keep no work waiting beside idle cores.
+- [size-queue](size-queue.md): One queue rule by size. **Superseded** by those two.
 - [table-copies](table-copies.md): Validated copies of small tables. **Superseded** by [segments](segments.md).
 - [site-queue](site-queue.md): One queue per backend for fairness and overload. **Superseded** by [size-queue](size-queue.md).
 - [shedding](shedding.md): When to refuse queries, measured on real engines; acknowledged leases and role shares. *Partly superseded* by [KC9](bugs/KC9-closed-loop-is-refused.md) and [KC10](bugs/KC10-overload-ends-in-timeouts.md).

@@ -37,7 +37,7 @@ Figures are from `AdmissionQueueTest`: 8 cores, look-ups, tiles and reports, 60 
 | The planner's limit at most halves in a round trip | 0.97 | 0.89 | 0.94 | 0.81 | |
 | The same, from 10 s after the onset | 0.98 | 0.97 | 0.96 | 0.91 | |
 
-Later changes, such as a floor of 48 running queries, moved the worst case to 0.80.
+Later changes, such as a floor of 48 running queries, moved the worst case to 0.80, and 0.89 from 10 s after the onset.
 
 † The cores were shared equally, without time slices.
 

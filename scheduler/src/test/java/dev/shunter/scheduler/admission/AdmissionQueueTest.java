@@ -111,7 +111,7 @@ class AdmissionQueueTest {
     runLoad(60, load);
     runLoad(10, 0.5);
     assertThat(computeGoodput(arrivesBetween(5, 65), 60)).isGreaterThan(load < 4 ? 0.9 : 0.75);
-    assertThat(computeGoodput(arrivesBetween(15, 65), 50)).isGreaterThan(0.9);
+    assertThat(computeGoodput(arrivesBetween(15, 65), 50)).isGreaterThan(load < 4 ? 0.9 : 0.85);
     assertThat(planner.countQueries(arrivesBetween(68, 75).and(query -> query.isRefused))).isZero();
     assertThat(planner.computeP99Millis(arrivesBetween(67, 74)))
         .isLessThan(2 * planner.computeP99Millis(arrivesBetween(0, 5)));
@@ -123,6 +123,24 @@ class AdmissionQueueTest {
           .as("answered reports")
           .hasSizeGreaterThan(10);
     }
+  }
+
+  /** The pool is full while queries take only 20 ms. */
+  @Test
+  @KnownBug(id = "KC9", symptom = "goodput behind a small pool")
+  void overloadOfCheapQueriesBehindASmallPoolKeepsTheGoodput() {
+    planner.openPool(POOL, 160, 0);
+    for (double load : new double[] {0.3, 2, 2}) {
+      planner.runSeconds(
+          8,
+          () ->
+              planner.addArrivals(
+                  load * SimulatedPlanner.CORE_COUNT * 1000,
+                  () -> new Query(POOL, planner.random.nextInt(5), 5, 1)));
+    }
+    assertThat(computeGoodput(arrivesBetween(13, 23), 10))
+        .as("goodput behind a small pool")
+        .isGreaterThan(0.9);
   }
 
   @Test

@@ -34,6 +34,10 @@ Parts and versions need no feed, and the next round proves them. Replicas connec
 With the changes since the adopted state skipped in the source, its first seed found one for both kinds of feed. `SharedPublisherTest` kills, pauses and isolates publishers of the real engines, and requires each of their tables to be adopted.
 
 A role moves to an added planner only if no table needs a followed feed, since the publisher does not know whether its standby has one.
+At first a publisher resigned as soon as a planner returned. That one had not settled, so the role passed between the others once a second. It now waits for its successor.
+
+Three planners at scale 0.3 shared four cores with the engines, at a load average of 110. Two served 60 look-ups a second each while the third, the publisher, was killed; one run each.
+No look-up missed. The slowest took 100 ms for PostgreSQL, beside 20 commits a second, and 129 ms for MongoDB, without a writer. Before the kill it was about 20 ms.
 
 ## Bulk changes
 
@@ -45,5 +49,7 @@ At scale 8, deleting 50,000 rows dropped three tables of millions. A transaction
 | MongoDB's events are copied without their resume tokens | Each retained its response, and was charged 512 bytes for it |
 | Changes are applied 16,384 at a time, and too many row images become one that matches everything | The decoded rows exceeded the background's memory |
 | Only the last version of a row needs all its values | A look-up cannot complete a version that a later update has replaced, so two quick updates of one document dropped its segment |
+
+At scale 1 with a 2 GB heap, copies stayed through transactions of 100,000 updated and 125,001 deleted rows, and through 73,296 deleted and 88,874 updated documents. After the last, one query took 6.3 s on the loaded machine.
 
 Not done: a transaction that PostgreSQL streams before its commit, and Neo4j's limit of 100,000 changes.

@@ -37,6 +37,7 @@ final class Election {
   private Role role = new Role(State.UNSERVED, 0, false);
   private List<String> successors = List.of();
   private long candidacyChangeNanos;
+  private long successorChangeNanos;
   private long occupiedNanos;
 
   Election(String group, String localName, @Nullable String localZone, long nowNanos) {
@@ -66,11 +67,17 @@ final class Election {
     }
     boolean isSettled = nowNanos - candidacyChangeNanos >= SETTLING_NANOS;
     boolean isServed = followPublisher(electorate, condition.isServed) || condition.isServed;
+    List<String> earlierSuccessors = successors;
     successors = electorate.listSuccessors(group, publisher);
+    if (!successors.stream().findFirst().equals(earlierSuccessors.stream().findFirst())) {
+      successorChangeNanos = nowNanos;
+    }
     State state;
     if (role.isPublisher() && localName.equals(findPublisher())) {
+      // A new candidate takes no role until it has settled, so the next one would.
+      boolean mayMove = condition.mayMove && nowNanos - successorChangeNanos >= SETTLING_NANOS;
       boolean isResigning =
-          condition.isCandidate ? condition.mayMove && hasSurplusRoles(electorate) : isSettled;
+          condition.isCandidate ? mayMove && hasSurplusRoles(electorate) : isSettled;
       state = isResigning ? State.RESIGNING : State.PUBLISHING;
       occupiedNanos = nowNanos;
     } else {

@@ -56,6 +56,7 @@ final class SharingCluster {
     List<Table> readableTables = ModelHistory.TABLES;
     Membership membership = Membership.ELIGIBLE;
     boolean reachesBackend = true;
+    int publisherStartCount;
     Consumer<BudgetClaim> claimSink;
 
     private final Announcements announcements;
@@ -117,6 +118,7 @@ final class SharingCluster {
     @Override
     public void startPublishing(BackendCopies published, Consumer<BudgetClaim> newClaimSink) {
       publishedCopies.add(published);
+      publisherStartCount++;
       claimSink = newClaimSink;
     }
 

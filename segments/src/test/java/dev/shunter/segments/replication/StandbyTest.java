@@ -116,6 +116,26 @@ final class StandbyTest {
         });
   }
 
+  @Test
+  void movesARoleOnceToAPlannerThatReturns() {
+    cluster = new SharingCluster(1, Tracking.PARTS);
+    cluster.backendCount = 3;
+    cluster.runScenario(
+        () -> {
+          cluster.startPlanners(3);
+          waitForCopies();
+          getPublisher().stopProcess();
+          cluster.scheduler.pauseTask(10 * SECOND);
+          List<Planner> survivors = cluster.listPlanners();
+          int startCount = survivors.stream().mapToInt(each -> each.publisherStartCount).sum();
+          cluster.startPlanners(3);
+          cluster.scheduler.pauseTask(20 * SECOND);
+          assertThat(cluster.listPlanners()).allMatch(each -> each.publishedCopies.size() == 1);
+          assertThat(survivors.stream().mapToInt(each -> each.publisherStartCount).sum())
+              .isEqualTo(startCount);
+        });
+  }
+
   private void runWithCopies(Tracking tracking, int plannerCount, Runnable scenario) {
     cluster = new SharingCluster(1, tracking);
     cluster.runScenario(

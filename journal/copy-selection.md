@@ -95,6 +95,7 @@ The collapse at scale 1 could not be reproduced at its rate on four cores. Runs 
 |---|---|---|
 | A hit of a local plan was credited with the table's shortest statement | From the code. A range that prevents scans of seconds then decays and is evicted, and all its queries scan at once. In two runs, the whole `shipment_stops` was evicted within a minute of its load | Replicas count hits. The publisher credits each with at least the mean of the misses on the segment's column |
 | A new budget is empty, so the first large table fitted easily | At 128 million rows, one lake table took 87 of 140 MB | Claims carry the size of all tables in demand. If those do not fit, a table of over an eighth of the budget gets its ranges first, and then only its latest misses count |
+| The warm-up loaded such a table before any client had a query | Three planners at scale 0.3 with copies of 3%: `shipment_stops` took 37% of the budget throughout | It waits for 10 s of clients' queries |
 
 Not built:
 

@@ -23,6 +23,7 @@ Twice a second, a `BudgetClaim` goes over the backend's stream. It has each whol
 - A new publisher credits adopted segments with its predecessor's last bid per byte, and at least with the time of their load.
 
 In `SharedBudgetTest`, the shares of up to five publishers with equal views add up to the budget in all of 200 random cases.
+With three publishers of five real engines and a budget of 7.5 MB, 17 readings over three minutes found at most 6.6 MB held.
 
 ## Demand
 

@@ -102,6 +102,7 @@ final class LoadPlanner {
   /** The limit of this planner's backends: their share, or what the others leave free. */
   private long byteLimit;
 
+  private boolean isWarmUp = true;
   private long nextSelectionNanos = System.nanoTime();
 
   LoadPlanner(FileStorage storage) {
@@ -158,7 +159,14 @@ final class LoadPlanner {
     return List.copyOf(tables.values());
   }
 
-  void restartObservation() {
+  boolean isWarmUp() {
+    return isWarmUp;
+  }
+
+  /** Multiplies the demand so far by {@code factor}, since that of clients begins. */
+  void finishWarmUp(double factor) {
+    isWarmUp = false;
+    decayDemand(factor);
     tables.values().forEach(TableDemand::restartObservation);
   }
 
@@ -205,8 +213,7 @@ final class LoadPlanner {
   }
 
   /** Returns the claim of each backend that has segments or demand, and divides the budget anew. */
-  Map<BackendCopies, BudgetClaim> renewClaims(
-      Inventory inventory, boolean isDiscounted, long nowNanos) {
+  Map<BackendCopies, BudgetClaim> renewClaims(Inventory inventory, long nowNanos) {
     Map<Object, List<Selection.Item>> itemsByBackend =
         listItems(inventory, listCandidates(inventory)).stream()
             .collect(Collectors.groupingBy(item -> item.group().quota().backend()));
@@ -221,7 +228,7 @@ final class LoadPlanner {
                   inventory.getByteCount(backend) + getMissingByteCount(backend::equals),
                   inventory.getHeapByteCount(backend),
                   sumTableByteCounts(backend::equals),
-                  isDiscounted,
+                  !isWarmUp,
                   Bids.mergeItems(
                       itemsByBackend.getOrDefault(backend, List.of()),
                       getSelectionByteLimit(),
@@ -247,7 +254,8 @@ final class LoadPlanner {
               table.getCopy().getByteCount()
                   + Math.min(
                       freeByteCount, backend.getByteLimit() - inventory.getByteCount(backend)),
-              isContended));
+              isContended,
+              isWarmUp));
     }
     return tables.values().stream()
         .flatMap(table -> table.listCandidates().stream())

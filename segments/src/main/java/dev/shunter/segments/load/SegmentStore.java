@@ -54,7 +54,6 @@ public final class SegmentStore {
   private final AtomicBoolean isRunning = new AtomicBoolean();
   private final Map<BackendCopies, Consumer<BudgetClaim>> claimSinks = new HashMap<>();
   private final Set<BackendCopies> stoppedBackends = Collections.newSetFromMap(new WeakHashMap<>());
-  private boolean isDiscounted;
   private long maintenanceNanos = System.nanoTime();
   private long claimNanos = System.nanoTime();
   private long refreshNanos = System.nanoTime();
@@ -146,10 +145,8 @@ public final class SegmentStore {
   }
 
   private void discountOnce() {
-    if (!isDiscounted) {
-      isDiscounted = true;
-      planner.decayDemand(DISCOUNT_FACTOR);
-      planner.restartObservation();
+    if (planner.isWarmUp()) {
+      planner.finishWarmUp(DISCOUNT_FACTOR);
     }
   }
 
@@ -191,7 +188,7 @@ public final class SegmentStore {
     }
     for (TableDemand table : planner.listTables()) {
       // The warm-up alone justifies no large load.
-      if (table.takeSizeRequest() && isDiscounted) {
+      if (table.takeSizeRequest() && !planner.isWarmUp()) {
         Thread.startVirtualThread(() -> measureTable(table));
       }
     }
@@ -214,7 +211,7 @@ public final class SegmentStore {
         && (hasNewLoad || System.nanoTime() - claimNanos > CLAIM_INTERVAL_NANOS)) {
       claimNanos = System.nanoTime();
       planner
-          .renewClaims(inventory, isDiscounted, claimNanos)
+          .renewClaims(inventory, claimNanos)
           .forEach((backend, claim) -> claimSinks.getOrDefault(backend, _ -> {}).accept(claim));
     }
   }

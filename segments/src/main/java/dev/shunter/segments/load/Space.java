@@ -7,9 +7,10 @@ package dev.shunter.segments.load;
  * @param freeByteCount what it could take without displacing another table
  * @param isContended whether the tables in demand do not all fit. Free space then only shows that
  *     their ranges have yet to be loaded
+ * @param isWarmUp whether no client has sent a query yet
  */
-record Space(long byteLimit, long freeByteCount, boolean isContended) {
-  static final Space NONE = new Space(0, 0, false);
+record Space(long byteLimit, long freeByteCount, boolean isContended, boolean isWarmUp) {
+  static final Space NONE = new Space(0, 0, false, false);
 
   private static final int LARGE_TABLE_DIVISOR = 8;
   private static final int SCANNED_RANGE_DIVISOR = 32;

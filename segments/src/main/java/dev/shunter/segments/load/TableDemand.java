@@ -251,13 +251,22 @@ final class TableDemand {
             candidates.add(candidate);
           }
         });
-    // Hits do not show which rows of a whole table are used, so it could never shrink to its
-    // ranges.
-    if (isScarce && candidates.size() > 1) {
-      candidates.removeIf(
-          each -> each.region().isWholeTable() && each.byteCount() < space.freeByteCount());
+    if (isScarce && demands.size() > 1) {
+      boolean hasRangeCandidates = candidates.size() > 1;
+      candidates.removeIf(each -> isPremature(each, hasRangeCandidates));
     }
     return candidates;
+  }
+
+  /**
+   * Hits do not show which rows of a whole table are used, so it never shrinks to its ranges. In a
+   * contended budget, the ranges of clients' queries therefore come first.
+   */
+  private boolean isPremature(Candidate candidate, boolean hasRangeCandidates) {
+    return candidate.region().isWholeTable()
+        && (space.isWarmUp()
+            || System.nanoTime() - observationStartNanos < LONGEST_OBSERVATION_NANOS
+            || (hasRangeCandidates && candidate.byteCount() < space.freeByteCount()));
   }
 
   private @Nullable Candidate findCandidate(Region region, Demand demand, double bytesPerRow) {

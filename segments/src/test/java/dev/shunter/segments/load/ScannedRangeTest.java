@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ranges on the columns of a table of 16 million rows, which has an index only on the first. */
 final class ScannedRangeTest {
@@ -46,7 +48,7 @@ final class ScannedRangeTest {
   private final TableDemand demand = new TableDemand(backend, copy, 2048);
 
   ScannedRangeTest() {
-    demand.setSpace(new Space(BUDGET, BUDGET, true));
+    demand.setSpace(new Space(BUDGET, BUDGET, true, false));
   }
 
   @Test
@@ -69,7 +71,7 @@ final class ScannedRangeTest {
 
   @Test
   void scansOnlyForTheWholeTableIfThatFits() {
-    demand.setSpace(new Space(100 * BUDGET, 100 * BUDGET, false));
+    demand.setSpace(new Space(100 * BUDGET, 100 * BUDGET, false, false));
 
     recordMisses(20, SCAN, 2);
 
@@ -108,7 +110,7 @@ final class ScannedRangeTest {
   @Test
   void asksForTheSizeOfATableWhoseStatementsNeverComplete() {
     TableDemand wide = new TableDemand(backend, copy, 1 << 20);
-    wide.setSpace(new Space(100 * BUDGET, 100 * BUDGET, false));
+    wide.setSpace(new Space(100 * BUDGET, 100 * BUDGET, false, false));
     for (int count = 0; count < 100; count++) {
       wide.recordMiss(
           new Miss(copy, List.of(), BitSet.valueOf(new long[] {7}), SCAN.toNanos(), Double.NaN, 0));
@@ -119,6 +121,20 @@ final class ScannedRangeTest {
     wide.setTableRowCount(ROW_COUNT);
 
     assertThat(wide.listCandidates()).singleElement().returns(true, Candidate::isObserved);
+  }
+
+  /** Each key is missed once, so no range is a candidate yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadsNoLargeTableIntoAContendedBudgetAtFirst(boolean isContended) {
+    demand.setSpace(new Space(4 * BUDGET, 4 * BUDGET, isContended, true));
+    for (long key = 0; key < 100; key++) {
+      List<Constraint> constraints = List.of(new Constraint(1, KeyRanges.createRange(key, key)));
+      demand.recordMiss(
+          new Miss(copy, constraints, BitSet.valueOf(new long[] {7}), SCAN.toNanos(), ROW_COUNT));
+    }
+
+    assertThat(demand.listCandidates()).hasSize(isContended ? 0 : 1);
   }
 
   private List<Candidate> listCandidates(int columnIndex) {

@@ -47,6 +47,8 @@ The load has three scalar subqueries that verify its parts. Moving them into the
 At scale 8, a part of 40 million rows was reloaded about once a minute, which took 6 s. At 5 million rows, 21 mutations caused none.
 A mutation renames the small parts long before a large one, after which their names no longer explain the numbers between their blocks. The replaced parts would, but `clickhouse-local` has `old_parts_lifetime = 0`.
 `SettledNumbers` now keeps what earlier listings proved, for as long as the large part keeps its name.
+A fault test then found a wrong sum: after its newest partition was dropped and the table attached again, a killed mutation got the number of a part that the copy still held.
+Settled numbers therefore count only up to the last number of a held part that `system.parts` still lists with its name and hash.
 
 With 25 million rows, an insert a second, a mutation every 3 s and ClickHouse's cleanup every 3 s, 100 s had 10 reloads before and none after; one run each.
 

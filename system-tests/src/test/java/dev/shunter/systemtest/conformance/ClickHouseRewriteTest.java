@@ -203,13 +203,7 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
         "INSERT INTO @.t VALUES (-2, 0)",
         "INSERT INTO @.t VALUES (-3, 0)",
         "OPTIMIZE TABLE @.t PARTITION 1 FINAL");
-    waitUntil(
-        "ClickHouse has removed the merged parts",
-        Duration.ofMinutes(2),
-        () ->
-            executeStatement("SELECT count() FROM system.parts WHERE database = '@'")
-                .strip()
-                .equals("2"));
+    waitUntilPartCount(2);
     executeStatement("ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 480");
     try (ConnectorHarness copied = createHarness(Map.of())) {
       Predicate<Object> isLarge = part -> ((StoredPart) part).part().rowCount() == 50_000;
@@ -242,6 +236,42 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
             + "ALTER TABLE @.t UPDATE v = 2 WHERE k = 5 SETTINGS mutations_sync = 1");
   }
 
+  /** A table that is attached again assigns the numbers of its dropped parts anew. */
+  @Test
+  void reloadsAPartAfterAKilledMutationWithTheNumberOfADroppedPart() throws Exception {
+    createDatabase(
+        """
+        CREATE TABLE @.t (k Int32, v Int32) PARTITION BY k < 0 ORDER BY k
+        SETTINGS old_parts_lifetime = 480, cleanup_delay_period = 1, max_cleanup_delay_period = 1, cleanup_delay_period_random_add = 0
+        """,
+        "INSERT INTO @.t SELECT number, 0 FROM numbers(50000)",
+        "INSERT INTO @.t VALUES (-1, 0)");
+    try (ConnectorHarness copied = createHarness(Map.of())) {
+      Set<?> heldParts = readParts(copied);
+      executeStatements(
+          "ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 0",
+          "ALTER TABLE @.t DROP PARTITION 1");
+      waitUntilPartCount(1);
+      executeStatements(
+          "ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 480",
+          "DETACH TABLE @.t SYNC",
+          "ATTACH TABLE @.t",
+          "ALTER TABLE @.t UPDATE v = 1 WHERE 1 SETTINGS mutations_sync = 1",
+          "KILL MUTATION WHERE database = '@' SYNC",
+          "ALTER TABLE @.t UPDATE v = 2 WHERE k = 5 SETTINGS mutations_sync = 1");
+      assertThat(executeStatement("SELECT mutation_id FROM system.mutations WHERE database = '@'"))
+          .isEqualToIgnoringWhitespace("mutation_3.txt");
+
+      CopySource source = copied.getConnector().findCopySource();
+      Table table = copied.getTable("t");
+      assertThat(
+              source
+                  .findRewrites(table, heldParts, readParts(copied), computeDeadlineNanos())
+                  .sourcesByPart())
+          .isEmpty();
+    }
+  }
+
   @Test
   void reloadsAPartIfTheUserMayNotListMutations() throws Exception {
     createTable("v Int32", ROW_COUNT);
@@ -257,6 +287,16 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
       assertThat(copied.getConnector().findCopySource().describeFeed())
           .endsWith("GRANT SELECT ON system.mutations TO `reader`");
     }
+  }
+
+  private void waitUntilPartCount(int partCount) throws Exception {
+    waitUntil(
+        "ClickHouse has removed the outdated parts",
+        Duration.ofMinutes(2),
+        () ->
+            executeStatement("SELECT count() FROM system.parts WHERE database = '@'")
+                .strip()
+                .equals(Integer.toString(partCount)));
   }
 
   /** The deletion makes the part a mutated one. */

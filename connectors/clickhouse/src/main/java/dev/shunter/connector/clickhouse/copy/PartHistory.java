@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -39,6 +40,12 @@ final class PartHistory {
   private final List<Part> listedParts = new ArrayList<>();
   private final NavigableMap<Long, List<String>> commandsByNumber = new TreeMap<>();
   private final RangeSet<Long> explainedNumbers = TreeRangeSet.create();
+
+  /**
+   * A restarted server continues after the highest number that it finds. So only the numbers up to
+   * that of a held part which is still listed cannot have been assigned again.
+   */
+  private final Range<Long> retainedNumbers;
 
   /**
    * Reads what has happened to some held parts.
@@ -88,6 +95,15 @@ final class PartHistory {
         explainNumber(part.lastBlock());
       }
     }
+    Set<Part> existingParts = Set.copyOf(listedParts);
+    retainedNumbers =
+        Range.atMost(
+            settledNumbersByPart.keySet().stream()
+                .map(StoredPart::part)
+                .filter(existingParts::contains)
+                .mapToLong(Part::getLastNumber)
+                .max()
+                .orElse(0));
   }
 
   /**
@@ -125,7 +141,8 @@ final class PartHistory {
       RangeSet<Long> numbers =
           TreeRangeSet.create(List.of(Range.closedOpen(heldNumber + 1, part.mutation())));
       numbers.removeAll(explainedNumbers);
-      numbers.removeAll(Objects.requireNonNull(settledNumbersByPart.get(source)));
+      numbers.removeAll(
+          Objects.requireNonNull(settledNumbersByPart.get(source)).subRangeSet(retainedNumbers));
       unexplainedNumbers.addAll(numbers);
     }
     if (!commandsByNumber.containsKey(part.mutation())) {

@@ -25,6 +25,7 @@ already run, provided that a cheap hedge exists. `StallRetests` admits one at a 
 Where the other plans alone exceed the backend's capacity, the result is still overload.
 
 **Open.** A few queries still take over 1 s: 1 of 9,535 in the latest run of the original case, on four cores. In 24 simulated seeds, one query of seed 23 did, after discarding 1.4 s.
+That seed passes now. With seed 29, 8,487 queries take over 1 s on `ec65f4c2`, and 9,977 after the changes to promotion and the queues.
 Seed 13 is plain overload, since its remaining plans need 12.8 of the 12 workers.
 
-**Test.** `PlanSimulationTest.stalledOperatorDoesNotOccupyAllWorkers`, with seed 23 as an expected failure.
+**Test.** `PlanSimulationTest.stalledOperatorDoesNotOccupyAllWorkers`, with seed 29 as an expected failure.

@@ -331,6 +331,7 @@ class PlanSimulationTest {
         .isZero();
   }
 
+  /** Most queries take over 1 s. */
   @Test
   @KnownBug(id = "KC1", symptom = "queries over 1 s")
   void stalledOperatorDoesNotOccupyAllWorkersWithSeed29() {

@@ -329,16 +329,53 @@ class AdmissionQueueTest {
     assertThat(lookup.latencyMillis).isLessThan(20);
   }
 
+  /** REV1. {@code unusedCount} idle connections belong to a second pool of the user. */
+  @ParameterizedTest
+  @CsvSource({"24, 0", "40, 0", "64, 0", "64, 12", "64, 20"})
+  void slowTemplateLeavesItsPoolToTheOthers(int connectionCount, int unusedCount) {
+    planner.openPool(POOL, connectionCount, unusedCount);
+    assertThatSlowTemplateDelaysNoLookup(0.1);
+  }
+
+  /** STR882: the pool has over half of its user's connections, but under three quarters. */
+  @ParameterizedTest
+  @CsvSource({"64, 24", "41, 39"})
+  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
+  void slowTemplateLeavesItsPoolToTheOthersBesideASmallerIdlePool(
+      int connectionCount, int unusedCount) {
+    slowTemplateLeavesItsPoolToTheOthers(connectionCount, unusedCount);
+  }
+
+  /** The look-ups need less than half of a connection. */
+  @ParameterizedTest
+  @CsvSource({"17, 0.005", "21, 0.02"})
+  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
+  void slowTemplateLeavesAPoolOfJustOver16ConnectionsToTheOthers(int connectionCount, double load) {
+    planner.openPool(POOL, connectionCount, 0);
+    assertThatSlowTemplateDelaysNoLookup(load);
+  }
+
+  @Test
+  void closedConnectionsAreNotIdle() {
+    planner.openPool(POOL, 40, 100);
+    planner.closeUnusedConnections(POOL, 100);
+    assertThatSlowTemplateDelaysNoLookup(0.1);
+  }
+
   /** A pool of 40 fills, while a second pool of its user has 41 idle connections. */
   @Test
   @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
   void slowTemplateLeavesItsPoolToTheOthersBesideALargerIdlePool() {
     planner.openPool(POOL, 40, 41);
-    runLoad(5, 0.1);
+    assertThatSlowTemplateDelaysNoLookup(0.1);
+  }
+
+  private void assertThatSlowTemplateDelaysNoLookup(double load) {
+    runLoad(5, load);
     planner.runSeconds(
         20,
         () -> {
-          addLoad(POOL, 0.1);
+          addLoad(POOL, load);
           planner.addArrivals(8, () -> new Query(POOL, SLOW_TEMPLATE, 10, 2000));
         });
     assertThat(planner.computeP99Millis(arrivesBetween(15, 24).and(q -> q.fingerprint < REPORT)))

@@ -90,6 +90,12 @@ final class SimulatedPlanner {
     }
   }
 
+  void closeUnusedConnections(String user, int count) {
+    for (int index = 0; index < count; index++) {
+      queue.removeConnection(user);
+    }
+  }
+
   /** Adds one millisecond of Poisson arrivals. */
   void addArrivals(double ratePerSecond, Supplier<Query> source) {
     for (double sum = random.nextExponential();

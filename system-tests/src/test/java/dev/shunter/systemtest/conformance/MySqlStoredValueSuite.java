@@ -130,6 +130,18 @@ abstract class MySqlStoredValueSuite extends MySqlDatabaseFixture {
   }
 
   @Test
+  void distinguishesLikeFromItsNegation() throws SQLException {
+    createTables(
+        """
+        CREATE TABLE codes (id int PRIMARY KEY, code varchar(9));
+        INSERT INTO codes VALUES (1, 'a'), (2, 'ab'), (3, NULL)\
+        """);
+    String query = "SELECT id FROM codes WHERE (code NOT LIKE '_') %s (code LIKE '_') ORDER BY id";
+    assertPushedRows(query.formatted("IS NOT DISTINCT FROM"), "3");
+    assertPushedRows(query.formatted("<>"), "1", "2");
+  }
+
+  @Test
   void ordersAndGroupsLongTexts() throws SQLException {
     createTables(
         """

@@ -201,10 +201,13 @@ final class MySqlDialect extends CompensatingDialect {
     return "(" + value.text() + " IN (" + getPlaceholders().addLiteral(list.toString()) + "))";
   }
 
-  /** LIKE ignores the PAD SPACE attribute of a collation. */
+  /**
+   * LIKE ignores the PAD SPACE attribute of a collation. The comparison keeps MariaDB from merging
+   * a NOT into the LIKE, since its optimizer takes NOT LIKE and LIKE for the same expression.
+   */
   @Override
   protected String formatLike(String value, String pattern) {
-    return "(CONVERT(%s USING utf8mb4) COLLATE utf8mb4_bin LIKE CONVERT(%s USING utf8mb4) ESCAPE '\\')"
+    return "((CONVERT(%s USING utf8mb4) COLLATE utf8mb4_bin LIKE CONVERT(%s USING utf8mb4) ESCAPE '\\') <> 0)"
         .formatted(value, pattern);
   }
 

@@ -11,16 +11,12 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Input, output and checked arithmetic of real and double precision. */
 public final class Floats {
   /** No average of up to 10^13 values below this magnitude overflows in a squared deviation. */
   public static final double SAFE_AVERAGE_MAGNITUDE = 1e140;
 
-  private static final Pattern SYNTAX =
-      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)(?:e[+-]?\\d++)?");
   private static final int DOUBLE_DIGIT_COUNT = 15;
   private static final int REAL_DIGIT_COUNT = 6;
   private static final BigDecimal HALF = new BigDecimal("0.5");
@@ -28,14 +24,31 @@ public final class Floats {
   private Floats() {}
 
   public static double parse(String text, Type type) {
-    String word = Texts.toLowerCase(Texts.trimWhitespace(text));
-    Matcher matcher = SYNTAX.matcher(word);
-    if (matcher.matches()) {
+    String word = Texts.trimWhitespace(text);
+    boolean isZero = true;
+    boolean isInExponent = false;
+    // Over these characters, Java's syntax equals PostgreSQL's.
+    for (int index = 0; index < word.length(); index++) {
+      switch (word.charAt(index)) {
+        case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> isZero &= isInExponent;
+        case 'e', 'E' -> isInExponent = true;
+        case '0', '.', '+', '-' -> {}
+        default -> {
+          return parseNonFinite(word, text, type);
+        }
+      }
+    }
+    try {
       double value =
           type.kind() == TypeKind.REAL ? Float.parseFloat(word) : Double.parseDouble(word);
-      return checkParsed(value, matcher.group(1).chars().allMatch(unit -> unit <= '0'), text, type);
+      return checkParsed(value, isZero, text, type);
+    } catch (NumberFormatException _) {
+      throw Types.createSyntaxError(type, text);
     }
-    return switch (word) {
+  }
+
+  private static double parseNonFinite(String word, String text, Type type) {
+    return switch (Texts.toLowerCase(word)) {
       case "nan", "+nan", "-nan" -> Double.NaN;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;

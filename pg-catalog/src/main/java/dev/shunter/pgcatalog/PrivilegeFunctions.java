@@ -5,13 +5,17 @@ import static dev.shunter.core.function.FunctionDefinitions.getArgument;
 import dev.shunter.access.User;
 import dev.shunter.catalog.Relation;
 import dev.shunter.core.catalog.Table;
+import dev.shunter.core.connector.NativeQuery;
 import dev.shunter.core.function.FunctionDefinitions;
+import dev.shunter.core.text.Identifiers;
 import dev.shunter.core.type.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * The {@code has_*_privilege} functions. Only privileges to read and to create views can be held.
  */
 final class PrivilegeFunctions {
+  /** The part of a signature before its argument types. */
+  private static final Pattern FUNCTION_NAME = Pattern.compile("(?:[^\"(]++|\"[^\"]*+\")++");
+
   /** Tests access to an object that is given by its name or OID; null if the OID is unknown. */
   @FunctionalInterface
   private interface AccessTest {
@@ -43,7 +50,8 @@ final class PrivilegeFunctions {
     defineOverloads(stable, "has_column_privilege", "int2, ", "select", anyColumnTest);
     defineOverloads(stable, "has_schema_privilege", "", "usage", PrivilegeFunctions::canUseSchema);
     defineOverloads(stable, "has_database_privilege", "", "connect", (_, _, _) -> true);
-    defineOverloads(stable, "has_function_privilege", "", "execute", (_, _, _) -> true);
+    defineOverloads(
+        stable, "has_function_privilege", "", "execute", PrivilegeFunctions::canExecuteFunction);
     defineOverloads(stable, "pg_has_role", "", "usage|member|set", RoleTables::hasRole);
   }
 
@@ -122,6 +130,15 @@ final class PrivilegeFunctions {
             ? table.columns().get(number.intValue() - 1).name()
             : column.toString();
     return user.canReadColumn(table.schema(), table.name(), name);
+  }
+
+  /** Only a native query needs a grant. It has no OID. */
+  private static boolean canExecuteFunction(SessionContext session, User user, Object object) {
+    Matcher name = FUNCTION_NAME.matcher(object.toString());
+    List<String> names = name.lookingAt() ? Identifiers.parseList(name.group(), '.') : List.of();
+    return names.size() != 2
+        || !names.getLast().equals(NativeQuery.FUNCTION_NAME)
+        || user.canRunNativeQuery(names.getFirst());
   }
 
   private static @Nullable Boolean canUseSchema(SessionContext session, User user, Object object) {

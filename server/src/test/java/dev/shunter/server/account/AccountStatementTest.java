@@ -34,6 +34,19 @@ class AccountStatementTest extends AuditedNodeFixture {
   }
 
   @Test
+  void reportsTheGrantOfANativeQuery() throws Exception {
+    String query =
+        """
+        SELECT has_function_privilege('bob', 'sales.native_query(text)', 'execute')
+        UNION ALL SELECT has_function_privilege('bob', 'round(numeric(5,2), int)', 'execute')
+        """;
+    runSql(admin, CREATE_BOB, "GRANT ALL ON SCHEMA sales TO bob");
+    assertThat(runSql(admin, query)).containsExactlyInAnyOrder("f", "t");
+    runSql(admin, "GRANT EXECUTE ON FUNCTION sales.native_query(text) TO bob");
+    assertThat(runSql(admin, query)).containsExactly("t", "t");
+  }
+
+  @Test
   void coversFutureRelationsOnlyWithAGrantOnTheSchema() throws Exception {
     runSql(
         admin,

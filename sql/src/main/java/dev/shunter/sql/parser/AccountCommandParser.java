@@ -173,14 +173,21 @@ record AccountCommandParser(TokenCursor cursor) {
           isGrant, privileges.stream().map(Privilege::name).toList(), parseGrantees(isGrant));
     }
     ObjectKind kind = parseObjectKind();
-    List<ViewName> objects =
-        cursor.parseList(
-            () ->
-                kind == ObjectKind.TABLE || kind == ObjectKind.FUNCTION
-                    ? ViewCommandParser.parseViewName(cursor)
-                    : new ViewName(null, cursor.parseName()));
+    List<ViewName> objects = cursor.parseList(() -> parseObjectName(kind));
     return new AccountStatement.ChangePrivileges(
         isGrant, privileges, kind, objects, parseGrantees(isGrant));
+  }
+
+  private ViewName parseObjectName(ObjectKind kind) {
+    if (kind != ObjectKind.TABLE && kind != ObjectKind.FUNCTION) {
+      return new ViewName(null, cursor.parseName());
+    }
+    ViewName name = ViewCommandParser.parseViewName(cursor);
+    // One grant covers a native query with any argument types.
+    if (kind == ObjectKind.FUNCTION && cursor.isAt("(")) {
+      cursor.skipBalanced();
+    }
+    return name;
   }
 
   private Privilege parsePrivilege() {

@@ -31,6 +31,10 @@ public record NativeQuery(
     implements Table.Unprobed {
   public static final String FUNCTION_NAME = "native_query";
 
+  /** Explains a syntax error in a text that the backend would accept as a statement. */
+  public static final String SYNTAX_HINT =
+      "The text runs as a subquery, so it must be one SELECT, with nothing after a semicolon.";
+
   /** Returns null unless {@code node} is the scan of a native query. */
   public static @Nullable NativeQuery findQuery(PlanNode node) {
     return node instanceof PlanNode.Scan scan && scan.table().handle() instanceof NativeQuery query

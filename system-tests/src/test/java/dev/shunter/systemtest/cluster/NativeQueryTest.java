@@ -318,6 +318,20 @@ class NativeQueryTest {
     assertSqlState(expectedState, () -> runQuery(query));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          sales | DELETE FROM sales.carriers | must be one SELECT
+          warehouse | TRUNCATE TABLE shipments | must be one SELECT
+          events | [{$limit: 1}] | {aggregate:
+          """)
+  void namesTheExpectedFormOfTheText(String backend, String text, String expectedHint) {
+    assertThatThrownBy(() -> runQuery(formatQuery(backend, text, "int")))
+        .hasMessageContaining(expectedHint);
+  }
+
   @Test
   void leavesNoStateOfABackendsFunction() throws Exception {
     try (Connection backend = openPostgres()) {

@@ -32,7 +32,8 @@ final class NativePipeline {
         || !(command.get("pipeline") instanceof BsonArray pipeline)
         || !pipeline.stream().allMatch(BsonValue::isDocument)) {
       throw createSyntaxError(
-          query, "expected {aggregate: \"COLLECTION\", pipeline: [STAGE, ...]}");
+          query,
+          "expected a collection in \"aggregate\", an array of documents in \"pipeline\", and no other field");
     }
     List<BsonDocument> stages = new ArrayList<>();
     pipeline.forEach(stage -> stages.add(stage.asDocument()));
@@ -63,6 +64,7 @@ final class NativePipeline {
   }
 
   private static SqlException createSyntaxError(NativeQuery query, String reason) {
-    return NativeQuery.createFailure(SqlState.FDW_ERROR, query.backend(), reason);
+    return NativeQuery.createFailure(SqlState.FDW_ERROR, query.backend(), reason)
+        .withHint("Write {aggregate: \"COLLECTION\", pipeline: [STAGE, ...]}.");
   }
 }

@@ -59,13 +59,17 @@ public final class ServerErrorException extends IOException {
     return switch (error.getState()) {
       case QUERY_CANCELED, INSUFFICIENT_RESOURCES, INSUFFICIENT_PRIVILEGE -> error;
       default ->
-          error instanceof BackendUnavailableException
-              ? error
-              : NativeQuery.createFailure(
-                  hasName("READONLY") ? SqlState.READ_ONLY_SQL_TRANSACTION : SqlState.FDW_ERROR,
-                  backendName,
-                  errorName + ": " + getMessage());
+          error instanceof BackendUnavailableException ? error : createNativeFailure(backendName);
     };
+  }
+
+  private SqlException createNativeFailure(String backendName) {
+    SqlException failure =
+        NativeQuery.createFailure(
+            hasName("READONLY") ? SqlState.READ_ONLY_SQL_TRANSACTION : SqlState.FDW_ERROR,
+            backendName,
+            errorName + ": " + getMessage());
+    return hasName("SYNTAX_ERROR") ? failure.withHint(NativeQuery.SYNTAX_HINT) : failure;
   }
 
   SqlException translateError(String backendName, boolean isRejectable) {

@@ -97,8 +97,10 @@ final class NativeStatements {
           case "42501" -> SqlState.INSUFFICIENT_PRIVILEGE;
           default -> SqlState.FDW_ERROR;
         };
-    return NativeQuery.createFailure(
-        state, backendName, error.getMessage() + " (" + error.getCode() + ")");
+    SqlException failure =
+        NativeQuery.createFailure(
+            state, backendName, error.getMessage() + " (" + error.getCode() + ")");
+    return error.getCode().equals("42601") ? failure.withHint(NativeQuery.SYNTAX_HINT) : failure;
   }
 
   /**

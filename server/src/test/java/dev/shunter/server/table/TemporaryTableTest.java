@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunter.server.MemoryBackend;
 import dev.shunter.server.TestNode;
+import dev.shunter.testing.KnownBug;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -211,6 +212,19 @@ class TemporaryTableTest {
         rows.updateRow();
       }
       assertThat(runSql(connection, "TABLE t")).containsExactly("1|b");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "USER1081", symptom = "42601")
+  void refusesToUpdateABackendsRowOfAResultSet() throws Exception {
+    try (Connection connection = node.connect("ana");
+        Statement statement =
+            connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
+        ResultSet rows = statement.executeQuery("SELECT id FROM sales.orders")) {
+      rows.next();
+      rows.updateInt("id", 0);
+      assertThatThrownBy(rows::updateRow).hasFieldOrPropertyWithValue("SQLState", "25006");
     }
   }
 

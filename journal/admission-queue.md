@@ -48,6 +48,27 @@ Later changes, such as a floor of 48 running queries, moved the worst case to 0.
 - **Order.** By the ratio of wait to size, look-ups waited 0.5 s behind a slow template's backlog. By the wait since the template's last start, one template of a closed loop could wait for over 10 s. The order now mixes both.
 - **Shares between users' template limits** were tried and removed: the number of running queries is no measure of a user's load, and the queues below already follow the shares.
 
+## Real processes
+
+`bench overload --mix stationary --no-writers`, with one planner, five real engines at scale 0.1 and the driver on the same 4 virtual cores, behind 213 connections.
+**Each row is one run, and other work used those cores,** at a load average of 50 to 200 on 32 cores. The capacity varied between 200 and 2,900 queries/s, so only large differences mean anything.
+
+| Case | Result |
+|---|---|
+| A step from 12 to 1,200 queries/s; 480 queries at once beside that rate | No refusal; p99 137 and 454 ms |
+| One and four slow templates, as 2.5% of 400 queries/s | No other query failed. Their p99 rose 2.9 and 1.8 times. All 140 admitted slow queries finished |
+| One slow template at 200 queries/s, on starved cores | 36 of 78 slow queries finished within 60 s; with the former queues, 3 |
+| 6,400 queries/s at a capacity of 2,900 | **Nothing was refused** (KC9). The pool was full at 70 ms a query, and under 7/8 of the queries were late |
+| 1,400 queries/s at a capacity of roughly 700 to 1,000 | 830 answers within 1 s per second, with an earlier floor of 32 running queries |
+| 4,400 queries/s behind 2,000 connections; 1,400 and 1,800 with the planner on one core | **Refusals began, but the client's backlog did not drain:** at most 6% of the capacity was answered within 1 s |
+| A planner that had just started, on starved cores, at 200 queries/s | 41 to 53% were refused. The former queues refused none in the preceding minutes, on cores that were probably less busy |
+
+So the goodput target holds only in the simulation, where a refusal is free. Here one cost roughly a quarter of a query, the driver's work included, which alone limits the goodput at twice the capacity to 0.6.
+The comparison beside 20 long queries gave no usable figure. All of this needs a run on separate machines.
+
+**For small pools** I tried an eighth of the tolerance whenever a pool was over half busy. It refused, but the throughput fell from 2,200 to 1,150 queries/s, since fewer queries shared each barrier and commit.
+It could thus have caused refusals below the capacity, and was dropped.
+
 ## Closed loops
 
 A full pool and a closed loop send the same messages. They differ only in their past: a pool has served load with idle connections. `Backlog` keeps that one number.

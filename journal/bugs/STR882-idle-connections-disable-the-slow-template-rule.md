@@ -13,6 +13,5 @@
 
 **Test.** `SlowTemplateTest` and `TemplateAdmissionTest.refusesASlowTemplateOnlyBeyondItsPartOfThePool`.
 
-**Open again** since the [admission queue](../admission-queue.md) replaced that rule and those tests. A pool counts as full at three quarters of its user's connections, where the rule needed half.
-In simulation, a pool of 64 is protected beside 20 idle connections, but not beside 24; nor are pools of 17 and 21 without any. With a threshold of a half, the pools of 64 + 24 and 41 + 39 were protected,
-but a burst and 21 clients that alternate between look-ups and reports were refused. `AdmissionQueueTest` has the cases as expected failures of HIST60.
+The [admission queue](../admission-queue.md) first brought this back, since a pool counted as full only at three quarters of its user's connections. Half for all queries refused a burst,
+and 21 clients that alternate between look-ups and reports. Now half suffices for long queries, and a pool must have served load with half of the connections idle. Pools of 17 and 21 remain unprotected.

@@ -30,7 +30,7 @@ final class Backlog {
   private boolean hasBeenServed;
   private long servedSinceNanos;
 
-  /** The connections of which many were idle while the user's load was served. */
+  /** The connections of which half were idle while the user's load was served. */
   private int poolSize;
 
   /** The fewest connections since {@link #servedSinceNanos}. */
@@ -58,7 +58,9 @@ final class Backlog {
 
   /** Precedes the counting of the new query in {@code user}. */
   void recordArrival(UserState user, long nowNanos) {
-    if (user.waiterCount > 0 || user.isPoolFull() || nowNanos - arrivalNanos > LONG_NANOS) {
+    if (user.waiterCount > 0
+        || user.getUnfinishedCount() >= user.getTargetCount()
+        || nowNanos - arrivalNanos > LONG_NANOS) {
       servedSinceNanos = nowNanos;
       leastConnectionCount = user.connectionCount;
     }
@@ -121,7 +123,8 @@ final class Backlog {
         || nowNanos - graceEndNanos < 0) {
       return false;
     }
-    if (2 * poolSize > user.connectionCount && user.isPoolFull()) {
+    if (2 * poolSize > user.connectionCount
+        && (user.isPoolFull() || user.isCrowdedByLongQueries(nowNanos))) {
       return true;
     }
     boolean isGrowing = sampleNanos - growingSinceNanos >= PERSISTENCE_NANOS;

@@ -1,5 +1,6 @@
 package dev.shunter.scheduler.admission;
 
+import dev.shunter.scheduler.queue.SlotRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -56,6 +57,17 @@ final class UserState {
   /** Returns the unfinished queries that leave enough connections to drain a client's backlog. */
   int getTargetCount() {
     return Math.max(Backlog.GUARANTEED_QUERY_COUNT, connectionCount / 2);
+  }
+
+  /** Tests whether long queries have half of the connections, which may be all of one pool's. */
+  boolean isCrowdedByLongQueries(long nowNanos) {
+    int count = 0;
+    for (TemplateState template : activeTemplates) {
+      if (template.computeSizeNanos(nowNanos) >= SlotRequest.LONG_NANOS) {
+        count += template.getUnfinishedCount();
+      }
+    }
+    return count >= getTargetCount();
   }
 
   boolean allowsStart(TemplateState template, long nowNanos) {

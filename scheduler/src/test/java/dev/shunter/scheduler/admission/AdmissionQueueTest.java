@@ -329,21 +329,12 @@ class AdmissionQueueTest {
     assertThat(lookup.latencyMillis).isLessThan(20);
   }
 
-  /** REV1. {@code unusedCount} idle connections belong to a second pool of the user. */
+  /** REV1, STR882. {@code unusedCount} idle connections belong to a second pool of the user. */
   @ParameterizedTest
-  @CsvSource({"24, 0", "40, 0", "64, 0", "64, 12", "64, 20"})
+  @CsvSource({"24, 0", "40, 0", "64, 0", "64, 12", "64, 20", "64, 24", "41, 39", "40, 41"})
   void slowTemplateLeavesItsPoolToTheOthers(int connectionCount, int unusedCount) {
     planner.openPool(POOL, connectionCount, unusedCount);
     assertThatSlowTemplateDelaysNoLookup(0.1);
-  }
-
-  /** STR882: the pool has over half of its user's connections, but under three quarters. */
-  @ParameterizedTest
-  @CsvSource({"64, 24", "41, 39"})
-  @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
-  void slowTemplateLeavesItsPoolToTheOthersBesideASmallerIdlePool(
-      int connectionCount, int unusedCount) {
-    slowTemplateLeavesItsPoolToTheOthers(connectionCount, unusedCount);
   }
 
   /** The look-ups need less than half of a connection. */
@@ -362,11 +353,11 @@ class AdmissionQueueTest {
     assertThatSlowTemplateDelaysNoLookup(0.1);
   }
 
-  /** A pool of 40 fills, while a second pool of its user has 41 idle connections. */
+  /** A pool of 40 fills, while a second pool of its user has 60 idle connections. */
   @Test
   @KnownBug(id = "HIST60", symptom = "p99 of the look-ups")
   void slowTemplateLeavesItsPoolToTheOthersBesideALargerIdlePool() {
-    planner.openPool(POOL, 40, 41);
+    planner.openPool(POOL, 40, 60);
     assertThatSlowTemplateDelaysNoLookup(0.1);
   }
 

@@ -32,6 +32,10 @@ class SlowTemplateTest {
   private static final String ACTIVE =
       "SELECT count(*) FROM pg_stat_activity WHERE usename = 'ana' AND state = 'active'";
   private static final int POOL_SIZE = 32;
+
+  /** STR882: the connections of another pool of the user. */
+  private static final int IDLE_COUNT = 12;
+
   private static final int ADMITTED_COUNT = 20;
 
   /** REV1: the reports change between their plans, all of which stall. */
@@ -48,10 +52,10 @@ class SlowTemplateTest {
       runSql(admin, "ALTER ROLE analysts SET shunter.wait_on_overload = on");
       List<Connection> pool = new ArrayList<>();
       try {
-        for (int index = 0; index < POOL_SIZE; index++) {
+        for (int index = 0; index < POOL_SIZE + IDLE_COUNT; index++) {
           pool.add(node.connect("ana"));
         }
-        Connection shared = pool.getLast();
+        Connection shared = pool.get(POOL_SIZE - 1);
         runSql(shared, REPORT.formatted(2));
         runSql(shared, REPORT.formatted(2));
         runLookups(shared);

@@ -53,9 +53,10 @@ final class LoopBuilder {
   /**
    * A result that was cut to its first rows.
    *
+   * @param relationSet the relations that the result joins
    * @param survivalRate the expected rows of the body per row of the result
    */
-  record Driver(PlanNode node, Batching batching, Quantity survivalRate) {}
+  record Driver(PlanNode node, long relationSet, Batching batching, Quantity survivalRate) {}
 
   /**
    * A loop whose body is being placed.
@@ -150,6 +151,7 @@ final class LoopBuilder {
                 .noneMatch(column -> column.type().containsKind(TypeKind.BYTEA));
     return new Driver(
         cut,
+        relationSet,
         new Batching(
             count.index(),
             sorted instanceof Sort sort && keyCount > 0 ? sort.keys() : List.of(),
@@ -173,7 +175,7 @@ final class LoopBuilder {
         estimate.withRows(estimate.getRows().attachCountSource(new CountSource.NodeRows(batch))));
     draft.loop =
         new OpenLoop(
-            new Driver(rows, driver.batching(), driver.survivalRate()),
+            new Driver(rows, driver.relationSet(), driver.batching(), driver.survivalRate()),
             batch,
             draft.sharedParts.size());
     context.isInBatchLoop = true;

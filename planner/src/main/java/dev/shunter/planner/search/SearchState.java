@@ -98,4 +98,9 @@ record SearchState(
     }
     return path;
   }
+
+  /** Tests whether {@code part} holds only one batch of its relations' rows. */
+  boolean isBatch(Part part) {
+    return loop != null && (loop.driver().relationSet() & part.relationSet()) != 0;
+  }
 }

@@ -285,7 +285,7 @@ final class StepEnumerator {
           steps.add(step.withKeys(part.relationSet(), KeyMode.CHUNKS));
         }
       }
-      if (link != null && !builder.getBinder().isUnselective(part, link, step.groupSet())) {
+      if (link != null && (state.isBatch(part) || !builder.getBinder().isUnselective(part, link, step.groupSet()))) {
         sourceSets.add(part.relationSet());
         allSourceSet |= part.relationSet();
         if (step.sentSet() == 0 && builder.getBinder().isRangePromising(part, link)) {

@@ -13,7 +13,7 @@ const INDENT_PIXELS = 22;
 /** @type {Record<string, string>} */
 const REASON_TEXTS = {
   predicted: "It was the local plan or had the lowest predicted cost, and no plan of its class had been measured",
-  best_known: "It is the fastest measured plan of its class",
+  best_known: "It is the incumbent of its class, until paired runs prove another plan cheaper",
   fallback: "The best-known plan timed out, and this one ran instead",
   forced: "The session's shunter.policy forced it",
   experiment: "It ran as an experiment within the exploration budget, beside the best-known plan",

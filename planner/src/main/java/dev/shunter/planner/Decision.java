@@ -44,7 +44,8 @@ public record Decision(
   /** Why the plan was chosen. */
   public enum Reason {
     PREDICTED("lowest predicted cost; no plan of this class is measured yet"),
-    BEST_KNOWN("fastest measured plan of this class"),
+    BEST_KNOWN(
+        "incumbent of this class; an alternative replaces it once paired runs prove it cheaper"),
     FORCED("forced by shunter.policy");
 
     private final String description;

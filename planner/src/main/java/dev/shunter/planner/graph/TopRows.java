@@ -6,11 +6,13 @@ import dev.shunter.core.expression.Expression.ColumnReference;
 import dev.shunter.core.expression.Expressions;
 import dev.shunter.core.plan.Assignment;
 import dev.shunter.core.plan.PlanNode;
+import dev.shunter.core.plan.PlanNode.Aggregate;
 import dev.shunter.core.plan.PlanNode.Filter;
 import dev.shunter.core.plan.PlanNode.Limit;
 import dev.shunter.core.plan.PlanNode.Project;
 import dev.shunter.core.plan.PlanNode.Sort;
 import dev.shunter.core.plan.SortKey;
+import dev.shunter.core.type.Types;
 import dev.shunter.sql.algebra.Nodes;
 import dev.shunter.sql.algebra.Predicates;
 import dev.shunter.sql.algebra.ViewBarriers;
@@ -25,24 +27,34 @@ import org.jspecify.annotations.Nullable;
  * The ORDER BY and LIMIT of a block that only selects the first rows of its joins. One input can
  * then be read in batches of its own first rows, until enough of them have survived the joins.
  *
- * @param rowOperatorCount the number of filters and projections below the sort, or else the limit
- * @param keys empty if there is no ORDER BY
+ * <p>If the block groups its rows, the keys are group keys. A batch with all ties of its last row
+ * then holds only whole groups, so each batch is aggregated by itself.
+ *
+ * @param bodyOperatorCount the number of filters, projections and aggregates below the sort, or
+ *     else the limit
+ * @param keys empty if there is neither ORDER BY nor an aggregate
  * @param keyValues the value of each key, over the columns of the joins
  */
 public record TopRows(
-    int rowOperatorCount, List<SortKey> keys, List<Expression> keyValues, Limit limit) {
+    int bodyOperatorCount,
+    List<SortKey> keys,
+    List<Expression> keyValues,
+    boolean isGrouped,
+    Limit limit) {
   /**
-   * Returns null unless {@code operators} start with filters and projections, an optional sort and
-   * a limit.
+   * Returns null unless {@code operators} start with filters, projections and aggregates, an
+   * optional sort and a limit. The first sort key must be a key of each aggregate.
    */
   public static @Nullable TopRows find(List<PlanNode> operators) {
-    List<PlanNode> rowOperators =
+    List<PlanNode> bodyOperators =
         operators.stream()
-            .takeWhile(node -> node instanceof Project || node instanceof Filter)
+            .takeWhile(
+                node ->
+                    node instanceof Project || node instanceof Filter || node instanceof Aggregate)
             .toList();
     List<PlanNode> others =
         operators.stream()
-            .skip(rowOperators.size())
+            .skip(bodyOperators.size())
             .filter(node -> !(node instanceof Project))
             .toList();
     List<SortKey> keys =
@@ -54,19 +66,43 @@ public record TopRows(
         || ViewBarriers.isBarrier(limit)) {
       return null;
     }
-    List<Expression> values = new ArrayList<>(Nodes.createReferences(Nodes.getKeyColumns(keys)));
-    for (PlanNode operator : rowOperators.reversed()) {
+    List<Expression> values = Nodes.createReferences(Nodes.getKeyColumns(keys));
+    boolean isGrouped = false;
+    for (PlanNode operator : bodyOperators.reversed()) {
       if (operator instanceof Project project) {
         Map<Column, Expression> definitions = Nodes.getDefinitions(project);
         // Inlining into a computed value could double its size at each projection.
-        values.replaceAll(
-            value ->
-                value instanceof ColumnReference
-                    ? Expressions.replaceColumns(value, definitions)
-                    : value);
+        values =
+            values.stream()
+                .map(
+                    value ->
+                        value instanceof ColumnReference
+                            ? Expressions.replaceColumns(value, definitions)
+                            : value)
+                .toList();
+      } else if (operator instanceof Aggregate aggregate) {
+        if (keys.isEmpty()) {
+          keys = orderGroups(aggregate);
+          values = Nodes.createReferences(Nodes.getKeyColumns(keys));
+        }
+        List<Expression> groupKeys = Nodes.createReferences(aggregate.keys());
+        values = values.stream().takeWhile(groupKeys::contains).toList();
+        if (values.isEmpty()) {
+          return null;
+        }
+        isGrouped = true;
       }
     }
-    return new TopRows(rowOperators.size(), keys, values, limit);
+    return new TopRows(
+        bodyOperators.size(), keys.subList(0, values.size()), values, isGrouped, limit);
+  }
+
+  /** Without ORDER BY, any order that keeps the rows of a group adjacent serves. */
+  private static List<SortKey> orderGroups(Aggregate aggregate) {
+    return aggregate.keys().stream()
+        .filter(key -> Types.isOrderable(key.type()))
+        .map(key -> new SortKey(key, false, false))
+        .toList();
   }
 
   /** Counts the leading keys that can be computed from {@code columns} before the joins. */

@@ -182,7 +182,10 @@ final class BlockBuilder {
         node = loops.closeLoop(state.loop(), node, sharedParts, annotations);
       }
       node = Operators.replaceInput(operators.get(index), node);
-      if (node instanceof Aggregate || (node instanceof Filter && state.loop() == null)) {
+      boolean isInLoop =
+          loops != null && state.loop() != null && index < loops.getBodyOperatorCount();
+      if ((node instanceof Aggregate && !isInLoop)
+          || (node instanceof Filter && state.loop() == null)) {
         context.trackRows(node, annotations);
       }
       if (!Operators.isSortOfTopRows(operators, index)) {

@@ -124,7 +124,10 @@ final class LoopBuilder {
     double fetchRatio = FETCH_MARGIN / Math.min(1, survivalRate.getValue());
     double neededFetchCount = fetchRatio * estimateNeededCount();
     int keyCount = chooseKeyCount(input, backend != null, neededFetchCount);
-    boolean needsAllTies = keyCount < topRows.keys().size() || !topRows.limit().tieKeys().isEmpty();
+    boolean needsAllTies =
+        topRows.isGrouped()
+            || keyCount < topRows.keys().size()
+            || !topRows.limit().tieKeys().isEmpty();
     PlanNode sorted = topRows.sortInput(input, keyCount, context::allocateColumnId);
     Parameter count = new Parameter(context.allocateParameterIndex(), Type.BIGINT);
     Limit cut = new Limit(sorted, count, new Literal(0L, Type.BIGINT), List.of());
@@ -184,7 +187,7 @@ final class LoopBuilder {
 
   /** Returns the number of the block's operators that belong to the body. */
   int getBodyOperatorCount() {
-    return topRows.rowOperatorCount();
+    return topRows.bodyOperatorCount();
   }
 
   /** Returns the loop around {@code body}, which takes its own parts from {@code sharedParts}. */

@@ -212,9 +212,13 @@ final class StepEnumerator {
     Relation.Dependency detached = graph.findDetached(groupSet | sentSet);
     if (detached != null && detached.ignoresDuplicates()) {
       variants.add(Step.createStatement(groupSet, 0, Reduction.DISTINCT, 0));
-    } else if (!state.isReduced() && (hasAggregate || builder.canDriveLoop(groupSet | sentSet))) {
-      Reduction reduction = hasAggregate ? Reduction.PARTIAL_AGGREGATION : Reduction.TOP_ROWS;
-      variants.add(Step.createStatement(groupSet, sentSet, reduction, 0));
+    } else if (!state.isReduced()) {
+      if (hasAggregate) {
+        variants.add(Step.createStatement(groupSet, sentSet, Reduction.PARTIAL_AGGREGATION, 0));
+      }
+      if (builder.canDriveLoop(groupSet | sentSet)) {
+        variants.add(Step.createStatement(groupSet, sentSet, Reduction.TOP_ROWS, 0));
+      }
     }
     variants.forEach(variant -> addKeyVariants(state, variant, steps));
   }
@@ -285,7 +289,9 @@ final class StepEnumerator {
           steps.add(step.withKeys(part.relationSet(), KeyMode.CHUNKS));
         }
       }
-      if (link != null && (state.isBatch(part) || !builder.getBinder().isUnselective(part, link, step.groupSet()))) {
+      if (link != null
+          && (state.isBatch(part)
+              || !builder.getBinder().isUnselective(part, link, step.groupSet()))) {
         sourceSets.add(part.relationSet());
         allSourceSet |= part.relationSet();
         if (step.sentSet() == 0 && builder.getBinder().isRangePromising(part, link)) {

@@ -103,7 +103,7 @@ public record ImpliedFilter(int relationIndex, Expression condition) {
       return Stream.of(comparison, mirrored)
           .filter(isUsable)
           .findFirst()
-          .map(KeyConversion::boundCastOperand)
+          .map(KeyConversion::boundOperand)
           .orElse(null);
     }
     if (!(condition instanceof And || condition instanceof Or)) {

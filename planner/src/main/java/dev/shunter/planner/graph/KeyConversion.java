@@ -17,6 +17,8 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,26 @@ final class KeyConversion {
   /** A date whose successor is within the range of timestamps. */
   private static final Literal LATE_DATE =
       new Literal(LocalDate.of(9999, 12, 31).toEpochDay(), Type.DATE);
+
+  /** The length of each unit of {@code date_trunc}, as an interval. */
+  private static final Map<String, String> UNIT_LENGTHS =
+      Map.of(
+          "second",
+          "1 second",
+          "minute",
+          "1 minute",
+          "hour",
+          "1 hour",
+          "day",
+          "1 day",
+          "week",
+          "1 week",
+          "month",
+          "1 month",
+          "quarter",
+          "3 months",
+          "year",
+          "1 year");
 
   private KeyConversion() {}
 
@@ -77,9 +99,24 @@ final class KeyConversion {
 
   /**
    * Returns a consequence of {@code comparison}. If its left operand is a cast between date and
-   * timestamp, the consequence bounds the cast's operand.
+   * timestamp or truncates a timestamp, the consequence bounds the converted operand.
    */
-  static Expression boundCastOperand(Comparison comparison) {
+  static Expression boundOperand(Comparison comparison) {
+    if (comparison.left() instanceof Call(var function, var arguments, var type)
+        && function.getName().equals("date_trunc")
+        && type.kind() == TypeKind.TIMESTAMP
+        && comparison.right().type().kind() == TypeKind.TIMESTAMP
+        && arguments.getFirst() instanceof Literal(String unit, _)
+        && UNIT_LENGTHS.get(unit.toLowerCase(Locale.ROOT)) instanceof String length) {
+      Expression start = comparison.right();
+      Expression end =
+          Predicates.createIf(
+              new Comparison(
+                  ComparisonOperator.GREATER, start, new Cast(LATE_DATE, Type.TIMESTAMP)),
+              new Literal(Long.MAX_VALUE, Type.TIMESTAMP),
+              createCall("+", start, new Cast(new Literal(length, Type.TEXT), Type.INTERVAL)));
+      return createBounds(comparison, arguments.getLast(), start, end);
+    }
     if (!(comparison.left() instanceof Cast(Expression operand, Type castType))
         || !EnumSet.of(operand.type().kind(), castType.kind())
             .equals(EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP))) {
@@ -98,10 +135,14 @@ final class KeyConversion {
               createCall("+", value, new Literal(1L, Type.INTEGER)));
     }
     Type type = operand.type().withoutModifiers();
-    Expression lowerBound =
-        new Comparison(ComparisonOperator.GREATER_OR_EQUAL, operand, new Cast(lower, type));
-    Expression upperBound =
-        new Comparison(ComparisonOperator.LESS_OR_EQUAL, operand, new Cast(upper, type));
+    return createBounds(comparison, operand, new Cast(lower, type), new Cast(upper, type));
+  }
+
+  /** Returns those inclusive bounds of {@code operand} that {@code comparison} implies. */
+  private static Expression createBounds(
+      Comparison comparison, Expression operand, Expression lower, Expression upper) {
+    Expression lowerBound = new Comparison(ComparisonOperator.GREATER_OR_EQUAL, operand, lower);
+    Expression upperBound = new Comparison(ComparisonOperator.LESS_OR_EQUAL, operand, upper);
     return switch (comparison.operator()) {
       case GREATER, GREATER_OR_EQUAL -> lowerBound;
       case LESS, LESS_OR_EQUAL -> upperBound;

@@ -85,13 +85,19 @@ final class KeyBinder {
           }
           filters.removeIf(ImpliedFilter::isEquality);
           for (KeyLink other : KeyLink.listLinks(graph, sourceSet, groupSet)) {
-            other.listFilters().stream()
-                .filter(filter -> filter.condition() instanceof Comparison(_, ColumnReference _, _))
+            listColumnFilters(other).stream()
                 .filter(filter -> !link.listFilters().contains(filter))
                 .forEach(filters::add);
           }
           return filters.stream().filter(filter -> canNarrowLink(filter, link)).distinct().toList();
         });
+  }
+
+  /** Omits the tests of computed values, which would keep an index from serving a tile. */
+  private static List<ImpliedFilter> listColumnFilters(KeyLink link) {
+    return link.listFilters().stream()
+        .filter(filter -> filter.condition() instanceof Comparison(_, ColumnReference _, _))
+        .toList();
   }
 
   private boolean canNarrowLink(ImpliedFilter filter, KeyLink link) {
@@ -119,7 +125,7 @@ final class KeyBinder {
       return null;
     }
     if (findLink(sourceSet, groupSet) instanceof KeyLink link) {
-      filters.addAll(link.listFilters());
+      filters.addAll(listColumnFilters(link));
     }
     for (int index : RelationSets.listMembers(groupSet)) {
       List<Expression> comparisons =
@@ -269,7 +275,9 @@ final class KeyBinder {
     List<Expression> tiledComparisons =
         tiled == null ? List.of() : Expressions.splitConjuncts(tiled.condition());
     if (tiled != null) {
-      Expression keyTest = link == null ? null : tiledComparisons.getLast();
+      ImpliedFilter last = new ImpliedFilter(tiled.relationIndex(), tiledComparisons.getLast());
+      Expression keyTest =
+          link != null && link.listFilters().contains(last) ? last.condition() : null;
       draft
           .getKeyFilters(tiled.relationIndex())
           .required()

@@ -51,6 +51,8 @@ class RepeatedReadTest {
         CHUNK_QUERY,
         "select * from # x join b.large l on l.id = x.parent order by x.id limit 20",
         "select * from b.large l join (select parent, count(*) from # group by 1) x on x.parent = l.id order by l.id limit 20",
+        "select x.id, count(*) from # x join b.large l on l.parent = x.id group by 1 order by 1 limit 20",
+        "select max(x.id) from # x join b.large l on l.parent = x.id",
         "with t as (table #) select * from t x join t y on y.id = x.parent where x.id = 7",
         "select * from # x join b.large y using (id) where x.parent = 5 or y.parent = 6"
       })

@@ -2,6 +2,7 @@ package dev.shunter.planner.estimation;
 
 import dev.shunter.core.catalog.Table;
 import dev.shunter.planner.estimation.SelectivityEstimator.Restriction;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,25 @@ record AccessPath(
         isScattered = columns.isScattered(ColumnOrigin.create(table, path.getFirst()));
       }
     }
+    for (Restriction restriction : restrictions) {
+      Quantity unionShare = computeUnionShare(columns, table, restriction.arms());
+      if (unionShare.getValue() < Math.min(UNSELECTIVE_SHARE, share.getValue())) {
+        share = unionShare;
+        isScattered = true;
+        shape += restriction.shape();
+      }
+    }
     return new AccessPath(selectivities, share, isScattered, shape);
+  }
+
+  /** Bounds the share that an OR selects by one index search for each of its {@code arms}. */
+  private static Quantity computeUnionShare(
+      ColumnEstimator columns, Table table, List<List<Restriction>> arms) {
+    return arms.stream()
+        .map(arm -> choose(columns, table, arm).share())
+        .max(Comparator.comparingDouble(Quantity::getLogValue))
+        .map(largest -> largest.multiply(Quantity.createConstant(arms.size())))
+        .orElse(Quantity.ONE);
   }
 
   /** Zone maps skip rows by any column that follows the storage order. */

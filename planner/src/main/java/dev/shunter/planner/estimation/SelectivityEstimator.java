@@ -37,8 +37,17 @@ final class SelectivityEstimator {
    * The selectivity of one conjunct, or of both bounds of a range.
    *
    * @param operand the expression that is compared with constants, if an index could serve that
+   * @param arms the restrictions of each operand of an OR; empty for any other conjunct
    */
-  record Restriction(@Nullable Expression operand, Quantity selectivity, long shape) {}
+  record Restriction(
+      @Nullable Expression operand,
+      Quantity selectivity,
+      long shape,
+      List<List<Restriction>> arms) {
+    Restriction(@Nullable Expression operand, Quantity selectivity, long shape) {
+      this(operand, selectivity, shape, List.of());
+    }
+  }
 
   private static final class Bounds {
     @Nullable Expression lower;
@@ -195,7 +204,14 @@ final class SelectivityEstimator {
           }
         });
     Quantity selectivity = createOpaque(guessSelectivity(conjunct), shape, constants);
-    return new Restriction(null, limitToOne(selectivity), shape);
+    List<List<Restriction>> arms =
+        conjunct instanceof Or or
+            ? or.operands().stream()
+                .map(Expressions::splitConjuncts)
+                .map(this::analyzeConjuncts)
+                .toList()
+            : List.of();
+    return new Restriction(null, limitToOne(selectivity), shape, arms);
   }
 
   private Quantity createOpaque(double prior, long shape, List<Expression> constants) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * no user's value, and any node rebuilds the plan from it. Rebuilding validates every step, so a
  * recipe that no longer fits its query is dropped and cannot give a wrong answer.
  *
- * @param formNumber the form of the query that the steps place; encoded as a trailing byte unless
+ * @param formNumber the form of the query that the steps place; encoded as a trailing number unless
  *     it is 0
  */
 public record Placement(List<Step> steps, int formNumber) {
@@ -101,7 +101,8 @@ public record Placement(List<Step> steps, int formNumber) {
     byte version = input.get();
     return version == OLDEST_FORMAT_VERSION || version == FORMAT_VERSION
         ? new Placement(
-            readPlacement(input).steps(), input.hasRemaining() ? input.get() : PlanForms.DEFAULT)
+            readPlacement(input).steps(),
+            input.hasRemaining() ? (int) readNumber(input) : PlanForms.DEFAULT)
         : null;
   }
 

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * satisfies one inequality, as in {@code x < ANY (...)}, {@code x >= ALL (...)} or EXISTS.
  */
 final class ExtremumJoins {
-  private static final Set<TypeKind> ORDERED_KINDS =
+  static final Set<TypeKind> ORDERED_KINDS =
       EnumSet.of(
           TypeKind.SMALLINT,
           TypeKind.INTEGER,

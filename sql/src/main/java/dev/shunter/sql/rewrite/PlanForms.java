@@ -35,6 +35,12 @@ public record PlanForms(SortedMap<Integer, PlanNode> plans) {
   /** A domain join takes its values from the outer rows, instead of reading their tables again. */
   public static final int SHARED_DOMAINS = 32;
 
+  /** A {@code min} or {@code max} aggregates only the first row of its order. */
+  public static final int LIMITED_EXTREMA = 64;
+
+  /** Scalar subqueries run first, and their values are parameters of the remaining query. */
+  public static final int SUBQUERY_PARAMETERS = 128;
+
   public static PlanForms createFrom(PlanNode plan) {
     return new PlanForms(new TreeMap<>(Map.of(DEFAULT, plan)));
   }

@@ -125,9 +125,22 @@ public final class PlanNormalizer {
                 PlanForms.SHARED_DOMAINS,
                 finishPlan(plan, new Decorrelator(factory, PlanForms.SHARED_DOMAINS)));
       }
-      forms = addRewrittenForms(forms);
+      forms = addRewrittenForms(addParameterForm(forms, lifted));
     }
     return new NormalForms(forms.mapPlans(form -> materializer.apply(markScans(form))), verdicts);
+  }
+
+  private PlanForms addParameterForm(PlanForms forms, PlanNode lifted) {
+    PlanNode unguarded = SubqueryParameters.removeGuards(lifted);
+    PlanNode plan =
+        unguarded.equals(lifted)
+            ? forms.getDefaultPlan()
+            : finishPlan(pushFilters(unguarded), new Decorrelator(factory, PlanForms.DEFAULT));
+    PlanNode bound =
+        withNormalization(
+                each -> SubqueryParameters.bindSubqueries(each, factory, this::withNormalization))
+            .apply(plan);
+    return bound.equals(plan) ? forms : forms.withPlan(PlanForms.SUBQUERY_PARAMETERS, bound);
   }
 
   private PlanForms addRewrittenForms(PlanForms forms) {
@@ -153,7 +166,10 @@ public final class PlanNormalizer {
         .mapPlans(
             withNormalization(
                 plan -> TimeRanges.deriveRanges(plan, factory.getParameters(), hasFixedOffset)))
-        .mapPlans(withNormalization(new RangeBounds(factory)::addBounds));
+        .mapPlans(withNormalization(new RangeBounds(factory)::addBounds))
+        .withRewrite(
+            PlanForms.LIMITED_EXTREMA,
+            withNormalization(plan -> ExtremumLimits.limitInputs(plan, factory, budget)));
   }
 
   /** Extends a rewrite of normalized plans so that its result is normalized too. */

@@ -60,6 +60,18 @@ class TransferredRowsTest {
           the array of a subquery; 200; SELECT sum(revenue) FROM warehouse.shipments WHERE order_id = ANY (ARRAY(SELECT order_id FROM sales.orders WHERE order_id < 30))
           the first ranks of a join; 3000; SELECT * FROM (SELECT s.shipment_id, o.status, rank() OVER (ORDER BY o.order_id DESC) AS position FROM warehouse.shipments s JOIN sales.orders o USING (order_id)) ranked WHERE position <= 10 ORDER BY 1
           a quotient below a join; 5000; SELECT k.mode, avg(s.revenue / s.weight_kg) FROM warehouse.shipments s JOIN sales.carriers k USING (carrier_id) GROUP BY 1 ORDER BY 1
+          the first groups; 3000; SELECT o.order_id, o.status, count(e.event_id), max(e.occurred_at) FROM sales.orders o JOIN warehouse.shipments s ON s.order_id = o.order_id LEFT JOIN events.carrier_events e ON e.shipment_id = s.shipment_id GROUP BY o.order_id, o.status ORDER BY o.order_id DESC LIMIT 50
+          the first groups that pass HAVING; 6000; SELECT o.order_id, count(*), sum(s.revenue) FROM sales.orders o JOIN warehouse.shipments s USING (order_id) GROUP BY 1 HAVING count(*) > 2 ORDER BY 1 LIMIT 20 OFFSET 3
+          the first distinct rows; 10000; SELECT DISTINCT s.order_id, e.event_type FROM warehouse.shipments s JOIN events.carrier_events e USING (shipment_id) ORDER BY 1, 2 LIMIT 30
+          any groups; 3000; SELECT count(*), count(revenue) FROM (SELECT o.order_id, sum(s.revenue) AS revenue FROM sales.orders o JOIN warehouse.shipments s USING (order_id) GROUP BY 1 LIMIT 10) examples
+          the maximum of joins; 3000; SELECT max(o.ordered_at) FROM sales.orders o JOIN warehouse.shipments s USING (order_id) JOIN events.carrier_events e USING (shipment_id)
+          both extremes of a nullable column; 10000; SELECT min(s.delivered_at), max(s.delivered_at) FROM warehouse.shipments s JOIN events.carrier_events e USING (shipment_id)
+          a scalar subquery under OR; 100; SELECT order_id FROM sales.orders WHERE order_id = (SELECT order_id FROM warehouse.shipments WHERE shipment_id = 900) OR ordered_at = '2025-06-01' ORDER BY 1 DESC
+          two scalar subqueries under OR; 100; SELECT event_id FROM events.carrier_events WHERE shipment_id = (SELECT max(order_id) FROM sales.orders) OR shipment_id = (SELECT shipment_id FROM warehouse.shipments WHERE shipment_id = 77) ORDER BY 1 DESC LIMIT 30
+          an empty scalar subquery under OR; 100; SELECT count(*), sum(revenue) FROM warehouse.shipments WHERE order_id = (SELECT order_id FROM sales.orders WHERE order_id = -1) OR shipment_id < 10
+          an aggregated array; 100; SELECT shipment_id FROM warehouse.shipments WHERE shipment_id = ANY ((SELECT array_agg(order_id) FROM sales.orders WHERE order_id < 11)::int[]) ORDER BY 1
+          an array of one row; 100; SELECT invoice_id FROM lake.invoices WHERE order_id = ANY ((SELECT ARRAY[order_id, order_id + 1] FROM sales.orders WHERE order_id = 11)::bigint[]) ORDER BY 1
+          a pattern from a subquery; 100; SELECT count(*) FROM events.carrier_events WHERE event_type LIKE (SELECT left(status, 1) || '%' FROM sales.orders WHERE order_id = 11)
           a condition as an indicator; 100; SELECT s.shipment_id FROM sales.orders o JOIN warehouse.shipments s USING (order_id) WHERE CASE WHEN o.order_id < 20 AND s.cost > 0 THEN 1 ELSE 0 END = 1 ORDER BY 1
           """)
   void movesFewRowsForTheReferenceAnswer(String name, long maximumRowCount, String query)

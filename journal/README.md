@@ -41,6 +41,7 @@ A partly superseded entry says which claims no longer hold.
 - [rewrites](rewrites.md): Equivalent forms that the search costs, and ranges from calendar functions.
 - [range-joins](range-joins.md): Ranges in bind joins.
 - [batch-loops](batch-loops.md): A limit drives a loop of bind joins.
+- [first-run-rows](first-run-rows.md): Loops across aggregates, and subqueries as parameters.
 
 ## Changing plans
 

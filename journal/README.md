@@ -112,6 +112,7 @@ A partly superseded entry says which claims no longer hold.
 - [cluster-spill](cluster-spill.md): Untrained observations beyond memory.
 - [cluster-replication](cluster-replication.md): Observations in leaderless streams instead of the Raft log. *Partly superseded.*
 - [cluster-group-commit](cluster-group-commit.md): The CPU cost of a commit. *Partly superseded.*
+- [cluster-overlapping-rounds](cluster-overlapping-rounds.md): Starting a round of observations before the previous one has ended.
 - [cluster-bare-majority](cluster-bare-majority.md): Sending a commit to a bare majority first.
 - [cluster-slow-minority](cluster-slow-minority.md): Keeping slow members from delaying the others.
 - [cluster-permits](cluster-permits.md): A budget that holds through changes of leader. *Partly superseded.*

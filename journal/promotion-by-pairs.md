@@ -48,3 +48,14 @@ None of this was measured on real processes.
 
 `FaultHistoryTest`, on a machine with a load average of 250, had one run above 3 times its best-known plan. Other queries had timed out in the same backend, so it started with its fallback, which had only a prediction.
 It took 2,843 ms, and the experiment that followed ran the incumbent in 496 ms. A plan that has never run now needs one more timeout before it replaces a run that is not overdue. That makes the case rarer, and does not exclude it.
+
+## A second violation: a known plan that was not promoted
+
+Beside a busy loop per core, `FaultHistoryTest` had two runs of an incumbent above 3 times a challenger that had completed five experiments: 529, 2,216, 273, 91 and 70 ms, beside 827 to 4,152 ms.
+The challenger was promoted 13 s later, after its seventh. The class ran about once in 5 s.
+
+The log has neither costs nor the model, so the cause is inferred. Fed with the logged times, the trainer promotes after the fourth pair if the second is a tie, and after the seventh, as logged, if it is a loss of 2.5 times.
+One loss among five pairs leaves the gain below three standard errors. The challenger then breaks the invariant, which the trainer restores by discarding its pairs. Before only pairs changed a plan, a timeout could hide this.
+
+A challenger with five runs and the score for a promotion now needs no significance, if both of its means are 1.5 times below the incumbent's. A class with hundreds of runs still repeats the test, since that takes it little time.
+Pairs that expire when the load falls could delay a promotion in the same way, so a win by 1.5 times now continues an unfinished test that the plan was winning. Two delayed runs among five can still postpone a promotion.

@@ -92,6 +92,14 @@ public record PlanComparison(
     return score >= PROMOTION_SCORE && isSignificant && unpairedMean < 2 * HYSTERESIS;
   }
 
+  /**
+   * Tests whether the challenger has the score for a promotion and both means exceed {@link
+   * PlanHistory#TOLERATED_RATIO}, whatever the variance of its pairs.
+   */
+  public boolean exceedsTolerance() {
+    return score >= PROMOTION_SCORE && getLogRatio() < -Math.log(PlanHistory.TOLERATED_RATIO);
+  }
+
   /** Tests whether the challenger leads, after five pairs by 1.25 times. */
   public boolean isWinning() {
     return score > (pairCount < PlanHistory.SUFFICIENT_PAIR_COUNT ? 0 : pairCount * HYSTERESIS);

@@ -182,6 +182,38 @@ class PlanVerificationTest {
     assertThat(getHistory().getBestPlan().planId()).isEqualTo(THIRD);
   }
 
+  /** The second pair is a loss because its run was delayed. */
+  @Test
+  void rareClassPromotesAFarFasterPlanByItsFifthRunDespiteOneLoss() {
+    for (long nanos : new long[] {1_500, 20_000, 1_500, 1_000, 1_000}) {
+      assertThat(getHistory().getBestPlan().planId()).isEqualTo(FIRST);
+      addRuns(FIRST, 10_000, 3);
+      addPair(SECOND, nanos, 10_000);
+    }
+    assertThat(getHistory().getBestPlan().planId()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void largeWinConfirmsTheExpiredWinsOfAChallenger() {
+    expireOneWin();
+    addPair(SECOND, 1_000, 10_000);
+    assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isEqualTo(2);
+  }
+
+  @Test
+  void smallWinDoesNotConfirmTheExpiredWinsOfAChallenger() {
+    expireOneWin();
+    addPair(SECOND, 8_000, 10_000);
+    assertThat(getHistory().findPlan(SECOND).comparison().pairCount()).isOne();
+  }
+
+  private void expireOneWin() {
+    addRuns(FIRST, 100_000, 4);
+    addPair(SECOND, 10_000, 100_000);
+    addRuns(FIRST, 10_000, 5);
+    assertThat(getHistory().findPlan(SECOND).isStale()).isTrue();
+  }
+
   @Test
   void fluctuatingCostIsOneDriftAndOnePairConfirmsARejection() {
     addPair(SECOND, 30_000, 10_000);

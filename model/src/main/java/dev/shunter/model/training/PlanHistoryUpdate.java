@@ -234,12 +234,20 @@ final class PlanHistoryUpdate {
     plan.setStale(false);
   }
 
-  /** One pair confirms a stale comparison, unless it is a win, which starts a new test. */
+  /**
+   * One pair confirms a stale comparison, unless it is a win, which starts a new test. A large win
+   * continues an unfinished test that the plan was winning.
+   */
   private void addPair(PlanRecordBuilder plan, PlanSample sample, double logRatio) {
-    if (plan.isStale() && logRatio < -PlanComparison.HYSTERESIS) {
+    double unpairedLogRatio = compareWithUsualRun(sample);
+    boolean confirmsWins =
+        plan.comparison.isWinning()
+            && plan.comparison.pairCount() < PlanHistory.SUFFICIENT_PAIR_COUNT
+            && Math.max(logRatio, unpairedLogRatio) < -Math.log(PlanHistory.TOLERATED_RATIO);
+    if (plan.isStale() && logRatio < -PlanComparison.HYSTERESIS && !confirmsWins) {
       plan.comparison = PlanComparison.NONE;
     }
-    plan.comparison = plan.comparison.addPair(logRatio, compareWithUsualRun(sample));
+    plan.comparison = plan.comparison.addPair(logRatio, unpairedLogRatio);
     int pairCount = plan.comparison.pairCount();
     double logElapsed = plans.getFirst().logElapsed;
     plan.rivalLogElapsed = pairCount == 1 ? logElapsed : Math.min(logElapsed, plan.rivalLogElapsed);
@@ -277,12 +285,19 @@ final class PlanHistoryUpdate {
             > DECISIVE_SAVING_NANOS) {
       return true;
     }
+    if (plan.isStale()) {
+      return false;
+    }
+    int pairCount = plan.comparison.pairCount();
+    double requiredPairCount = Math.log(classRunCount / plan.runCount) + changeCount;
+    // P3 counts this plan as known, and a rare class would repeat its test only much later.
+    if (plan.runCount >= PlanHistory.SUFFICIENT_PAIR_COUNT
+        && pairCount >= requiredPairCount
+        && plan.comparison.exceedsTolerance()) {
+      return true;
+    }
     return plan.comparison.isAccepted()
-        && !plan.isStale()
-        && plan.comparison.pairCount()
-            >= Math.min(
-                PlanHistory.SUFFICIENT_PAIR_COUNT,
-                Math.log(classRunCount / plan.runCount) + changeCount);
+        && pairCount >= Math.min(PlanHistory.SUFFICIENT_PAIR_COUNT, requiredPairCount);
   }
 
   private void promoteChallenger(PlanRecordBuilder winner) {

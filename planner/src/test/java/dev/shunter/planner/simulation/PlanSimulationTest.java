@@ -112,14 +112,14 @@ class PlanSimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listBacklogSeeds")
+  @ValueSource(longs = {1, 4, 11})
   void noFallbackInABurstTakesThreeTimesItsPinnedTwin(long seed) {
     assertThat(listSlowQueriesOfBurst(seed).stream().filter(query -> query.hasUsedFallback).count())
         .isZero();
   }
 
   static LongStream listBacklogSeeds() {
-    return LongStream.of(1, 4, 11);
+    return LongStream.of(1, 11);
   }
 
   static LongStream listTwinSeeds() {

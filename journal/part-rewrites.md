@@ -23,7 +23,7 @@ Segments that are loaded later include the predicate's column. One that lacks it
 `system.mutations` alone proves nothing: it omits a killed mutation that has changed some parts. One statement therefore also lists the replaced parts, and `PartHistory` requires:
 
 1. **Each held part is still listed**, with its hash. Names recur after `TRUNCATE`, `DETACH` and `ATTACH`.
-2. **Each number since the held version is explained**: by a listed mutation, by the first or last block of a listed part, or by a held part that was merged across it. The last case covers inserts whose parts ClickHouse has removed after eight minutes.
+2. **Each number since the held version is explained**: by a listed mutation, or by the first or last block of a part that is listed or was held. The last case covers inserts whose parts ClickHouse has removed after eight minutes.
 3. **A merge has only held inputs, and their row count.** That excludes `DEDUPLICATE` and applied lightweight deletes.
 
 Anything else is reloaded. That includes replicated tables, which number each partition separately and which no test can run here, and tables with a `TTL`.
@@ -46,11 +46,19 @@ The load has three scalar subqueries that verify its parts. Moving them into the
 
 At scale 8, a part of 40 million rows was reloaded about once a minute, which took 6 s. At 5 million rows, 21 mutations caused none.
 A mutation renames the small parts long before a large one, after which their names no longer explain the numbers between their blocks. The replaced parts would, but `clickhouse-local` has `old_parts_lifetime = 0`.
-`SettledNumbers` now keeps what earlier listings proved, for as long as the large part keeps its name.
+`InsertNumbers` now keeps what earlier listings proved, for as long as successive listings have a part in common.
 A fault test then found a wrong sum: after its newest partition was dropped and the table attached again, a killed mutation got the number of a part that the copy still held.
-Settled numbers therefore count only up to the last number of a held part that `system.parts` still lists with its name and hash.
+Remembered numbers therefore count only up to the last number of a held part that `system.parts` still lists with its name and hash.
 
 With 25 million rows, an insert a second, a mutation every 3 s and ClickHouse's cleanup every 3 s, 100 s had 10 reloads before and none after; one run each.
+
+## A merge can cross a pending mutation
+
+The proof first assumed that a part lacks no mutation below its last block. Beside busy loops, `ClickHouseRandomRewriteTest` then found 93,138 rows in a copy of 93,133.
+The server's directory had the part `0_1_50_2_47`: block 50 was merged before mutation 49 was registered, and ClickHouse applied 49 afterwards. That mutation deleted five rows of the part's partition, and the copy had skipped it.
+
+The held version is now ClickHouse's data version: the part's last mutation, or else its first block. A merged part explains only its first and last block, since a number between them may be such a mutation that was killed later.
+So a mutation reloads a part once if inserts since the part's version were merged and removed before any copy held them. The reloads above were counted before this change.
 
 ## Shorter waits
 

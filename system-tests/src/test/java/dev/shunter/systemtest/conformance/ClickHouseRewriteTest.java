@@ -14,6 +14,8 @@ import dev.shunter.segments.table.Region;
 import dev.shunter.segments.table.Segment;
 import dev.shunter.segments.table.SegmentLoad;
 import dev.shunter.segments.table.TableCopy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -190,30 +192,82 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
     }
   }
 
+  /**
+   * ClickHouse registers a mutation after it has assigned its number, so a later insert can be
+   * merged in between. Restoring the mutation's file after the merge gives the same state.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 50000"})
+  void followsAMutationWhoseNumberLiesWithinAMergedPart(boolean isKilled, int loadedRowCount)
+      throws Exception {
+    createDatabase(
+        "CREATE TABLE @.t (k Int32, v Int32) ORDER BY k SETTINGS old_parts_lifetime = 480",
+        "INSERT INTO @.t SELECT number, 0 FROM numbers(50000)",
+        "SYSTEM STOP MERGES @.t",
+        "ALTER TABLE @.t DELETE WHERE k = 5 SETTINGS mutations_sync = 0");
+    Path mutationFile =
+        Path.of(
+            executeStatement("SELECT data_paths[1] FROM system.tables WHERE database = '@'")
+                .strip(),
+            "mutation_2.txt");
+    byte[] mutationBytes = Files.readAllBytes(mutationFile);
+    executeStatements(
+        "KILL MUTATION WHERE database = '@' SYNC",
+        "INSERT INTO @.t VALUES (-1, 0)",
+        "SYSTEM START MERGES @.t",
+        "OPTIMIZE TABLE @.t FINAL");
+    try (ConnectorHarness copied = createHarness(Map.of())) {
+      TableCopy copy = loadWholeTable(copied);
+      Set<Chunk> earlierChunks = listChunks(copy);
+      executeStatement("DETACH TABLE @.t SYNC");
+      Files.write(mutationFile, mutationBytes);
+      executeStatements(
+          "ATTACH TABLE @.t",
+          "ALTER TABLE @.t UPDATE v = 10 WHERE k = 9 SETTINGS mutations_sync = 1");
+      if (isKilled) {
+        executeStatement(
+            "KILL MUTATION WHERE database = '@' AND mutation_id = 'mutation_2.txt' SYNC");
+      }
+      assertThat(executeStatement("SELECT _part, count() FROM @.t GROUP BY _part").strip())
+          .isEqualTo("all_1_3_1_4\t50000");
+
+      assertThat(copied.readRowsFromCopies("SELECT k + v FROM t WHERE k IN (5, 9)"))
+          .containsExactly("19");
+      assertThat(countLoadedRows(copy, earlierChunks)).isEqualTo(loadedRowCount);
+    }
+  }
+
   /** A barrier can list the mutated small part beside the large one that is still being mutated. */
   @Test
   void keepsALargePartThatIsMutatedAfterTheSmallOnes() throws Exception {
     createDatabase(
         """
         CREATE TABLE @.t (k Int32, v Int32) PARTITION BY k < 0 ORDER BY k
-        SETTINGS old_parts_lifetime = 0, cleanup_delay_period = 1, max_cleanup_delay_period = 1, cleanup_delay_period_random_add = 0
+        SETTINGS old_parts_lifetime = 480, cleanup_delay_period = 1, max_cleanup_delay_period = 1, cleanup_delay_period_random_add = 0
         """,
         "INSERT INTO @.t SELECT number, 0 FROM numbers(50000)",
+        "SYSTEM STOP MERGES @.t",
         "INSERT INTO @.t VALUES (-1, 0)",
         "INSERT INTO @.t VALUES (-2, 0)",
-        "INSERT INTO @.t VALUES (-3, 0)",
-        "OPTIMIZE TABLE @.t PARTITION 1 FINAL");
-    waitUntilPartCount(2);
-    executeStatement("ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 480");
+        "INSERT INTO @.t VALUES (-3, 0)");
     try (ConnectorHarness copied = createHarness(Map.of())) {
+      CopySource source = copied.getConnector().findCopySource();
+      Table table = copied.getTable("t");
+      Set<?> insertedParts = readParts(copied);
+      executeStatements(
+          "ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 0",
+          "SYSTEM START MERGES @.t",
+          "OPTIMIZE TABLE @.t PARTITION 1 FINAL");
+      waitUntilPartCount(2);
+      executeStatement("ALTER TABLE @.t MODIFY SETTING old_parts_lifetime = 480");
       Predicate<Object> isLarge = part -> ((StoredPart) part).part().rowCount() == 50_000;
       Set<?> oldParts = readParts(copied);
+      source.findRewrites(
+          table, insertedParts, Sets.difference(oldParts, insertedParts), computeDeadlineNanos());
       executeStatement("ALTER TABLE @.t UPDATE v = 1 WHERE k = 5 SETTINGS mutations_sync = 1");
       Set<?> newParts = readParts(copied);
       Set<?> smallParts = Sets.filter(newParts, isLarge.negate()::test);
       Set<?> largeParts = Sets.filter(newParts, isLarge::test);
-      CopySource source = copied.getConnector().findCopySource();
-      Table table = copied.getTable("t");
       source.findRewrites(table, oldParts, smallParts, computeDeadlineNanos());
 
       Set<?> heldParts = Sets.union(Sets.filter(oldParts, isLarge::test), smallParts);
@@ -331,10 +385,7 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
               .as(script)
               .containsExactlyInAnyOrderElementsOf(uncopied.readRows(query));
         }
-        assertThat(
-                Sets.difference(listChunks(copy), earlierChunks).stream()
-                    .mapToInt(Chunk::getRowCount)
-                    .sum())
+        assertThat(countLoadedRows(copy, earlierChunks))
             .as("rows loaded after " + script)
             .isEqualTo(loadedRowCount);
       }
@@ -367,6 +418,12 @@ final class ClickHouseRewriteTest extends ClickHouseFixture {
 
   private static long computeDeadlineNanos() {
     return System.nanoTime() + Duration.ofMinutes(5).toNanos();
+  }
+
+  private static int countLoadedRows(TableCopy copy, Set<Chunk> earlierChunks) {
+    return Sets.difference(listChunks(copy), earlierChunks).stream()
+        .mapToInt(Chunk::getRowCount)
+        .sum();
   }
 
   private static Set<Chunk> listChunks(TableCopy copy) {

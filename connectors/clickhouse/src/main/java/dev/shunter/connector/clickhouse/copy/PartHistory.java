@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,35 +35,30 @@ final class PartHistory {
       WHERE database = %2$s AND table = %3$s AND block_numbers.number[1] > %4$d\
       """;
 
-  private final Map<StoredPart, RangeSet<Long>> settledNumbersByPart;
   private final List<Part> listedParts = new ArrayList<>();
   private final NavigableMap<Long, List<String>> commandsByNumber = new TreeMap<>();
   private final RangeSet<Long> explainedNumbers = TreeRangeSet.create();
 
   /**
-   * A restarted server continues after the highest number that it finds. So only the numbers up to
-   * that of a held part which is still listed cannot have been assigned again.
-   */
-  private final Range<Long> retainedNumbers;
-
-  /**
-   * Reads what has happened to some held parts.
+   * Reads what has happened to some of {@code heldParts}.
    *
-   * @param settledNumbersByPart the {@link SettledNumbers} of all held parts
+   * @param insertNumbers the {@link InsertNumbers} of {@code heldParts}
    * @param sourcesByPart for each new part, the held ones in its range of blocks
    */
   PartHistory(
       TableName table,
-      Map<StoredPart, RangeSet<Long>> settledNumbersByPart,
+      List<StoredPart> heldParts,
+      RangeSet<Long> insertNumbers,
       Map<StoredPart, List<StoredPart>> sourcesByPart,
       QueryRunner runner) {
-    this.settledNumbersByPart = settledNumbersByPart;
     long lowestNumber = Long.MAX_VALUE;
     for (List<StoredPart> sources : sourcesByPart.values()) {
       for (StoredPart source : sources) {
         Part part = source.part();
-        lowestNumber =
-            Math.min(lowestNumber, sources.size() == 1 ? part.getLastNumber() : part.lastBlock());
+        lowestNumber = Math.min(lowestNumber, part.getDataVersion());
+        if (sources.size() > 1) {
+          lowestNumber = Math.min(lowestNumber, part.lastBlock());
+        }
       }
     }
     String query =
@@ -96,14 +90,18 @@ final class PartHistory {
       }
     }
     Set<Part> existingParts = Set.copyOf(listedParts);
-    retainedNumbers =
+    // A restarted server continues after the highest number that it finds. So only the numbers up
+    // to
+    // that of a held part which is still listed cannot have been assigned again.
+    Range<Long> retainedNumbers =
         Range.atMost(
-            settledNumbersByPart.keySet().stream()
+            heldParts.stream()
                 .map(StoredPart::part)
                 .filter(existingParts::contains)
                 .mapToLong(Part::getLastNumber)
                 .max()
                 .orElse(0));
+    explainedNumbers.addAll(insertNumbers.subRangeSet(retainedNumbers));
   }
 
   /**
@@ -128,31 +126,25 @@ final class PartHistory {
       causeSink.accept("its merge has other rows than the held parts");
       return null;
     }
-    long heldNumber = parents.stream().mapToLong(Part::getLastNumber).min().orElseThrow();
-    if (part.mutation() <= heldNumber) {
+    long heldVersion = parents.stream().mapToLong(Part::getDataVersion).min().orElseThrow();
+    if (part.mutation() <= heldVersion) {
       if (!isMerged) {
         causeSink.accept("its files have changed without a mutation");
         return null;
       }
       return List.of();
     }
-    RangeSet<Long> unexplainedNumbers = TreeRangeSet.create();
-    for (StoredPart source : sources) {
-      RangeSet<Long> numbers =
-          TreeRangeSet.create(List.of(Range.closedOpen(heldNumber + 1, part.mutation())));
-      numbers.removeAll(explainedNumbers);
-      numbers.removeAll(
-          Objects.requireNonNull(settledNumbersByPart.get(source)).subRangeSet(retainedNumbers));
-      unexplainedNumbers.addAll(numbers);
-    }
+    RangeSet<Long> unexplainedNumbers =
+        TreeRangeSet.create(List.of(Range.closedOpen(heldVersion + 1, part.mutation())));
+    unexplainedNumbers.removeAll(explainedNumbers);
     if (!commandsByNumber.containsKey(part.mutation())) {
-      unexplainedNumbers.add(SettledNumbers.createRange(part.mutation(), part.mutation()));
+      unexplainedNumbers.add(InsertNumbers.createRange(part.mutation(), part.mutation()));
     }
     if (!unexplainedNumbers.isEmpty()) {
       causeSink.accept("no listed insert or mutation has the numbers " + unexplainedNumbers);
       return null;
     }
-    return commandsByNumber.subMap(heldNumber, false, part.mutation(), true).values().stream()
+    return commandsByNumber.subMap(heldVersion, false, part.mutation(), true).values().stream()
         .flatMap(List::stream)
         .toList();
   }
@@ -176,6 +168,6 @@ final class PartHistory {
   }
 
   private void explainNumber(long number) {
-    explainedNumbers.add(SettledNumbers.createRange(number, number));
+    explainedNumbers.add(InsertNumbers.createRange(number, number));
   }
 }

@@ -35,7 +35,7 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
   /** Implements {@link CopySource#findRewrites}. */
   public PartRewrites findRewrites(Set<?> heldParts, Set<?> newParts) {
     List<StoredPart> held = heldParts.stream().map(StoredPart.class::cast).toList();
-    Map<StoredPart, RangeSet<Long>> settledNumbers = tracked.getSettledNumbers().addListing(held);
+    RangeSet<Long> insertNumbers = tracked.getInsertNumbers().addListing(held);
     Map<StoredPart, List<StoredPart>> sourcesByPart = new HashMap<>();
     for (Object part : newParts) {
       if (findSources((StoredPart) part, held) instanceof List<StoredPart> sources) {
@@ -49,7 +49,8 @@ public record RewriteFinder(Table table, TrackedTable tracked, QueryRunner runne
     }
     PartHistory history;
     try {
-      history = new PartHistory(tracked.getParts().name(), settledNumbers, sourcesByPart, runner);
+      history =
+          new PartHistory(tracked.getParts().name(), held, insertNumbers, sourcesByPart, runner);
     } catch (SqlException error) {
       // The user may not read system.mutations, or a command is not UTF-8.
       if (error.getState() != SqlState.INSUFFICIENT_PRIVILEGE

@@ -37,7 +37,7 @@ public final class TrackedTable {
   private final Source.Definition definition;
   private final List<Source.Tracked> policies;
   private final Source.Grant grant;
-  private final SettledNumbers settledNumbers = new SettledNumbers();
+  private final InsertNumbers insertNumbers = new InsertNumbers();
   private volatile @Nullable KnownState latestState;
 
   private TrackedTable(Table table, Source.ListedParts parts) {
@@ -162,8 +162,8 @@ public final class TrackedTable {
     return state;
   }
 
-  SettledNumbers getSettledNumbers() {
-    return settledNumbers;
+  InsertNumbers getInsertNumbers() {
+    return insertNumbers;
   }
 
   boolean isPlain() {

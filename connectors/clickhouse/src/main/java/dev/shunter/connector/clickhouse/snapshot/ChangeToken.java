@@ -108,7 +108,6 @@ public record ChangeToken(String revision, List<Part> parts) {
 
   /** A mutation takes a block number, and applies to the parts with lower ones. */
   private static boolean isMutated(Part part, List<Part> inputs) {
-    return inputs.stream()
-        .anyMatch(input -> Math.max(input.mutation(), input.firstBlock()) < part.mutation());
+    return inputs.stream().anyMatch(input -> input.getDataVersion() < part.mutation());
   }
 }

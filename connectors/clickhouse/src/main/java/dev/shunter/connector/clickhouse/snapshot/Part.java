@@ -50,7 +50,15 @@ public record Part(
     return parts.stream().mapToLong(Part::rowCount).sum();
   }
 
-  /** Returns the number up to which all inserts and mutations precede this part. */
+  /**
+   * Returns the number above which mutations still apply to this part. It can be below {@code
+   * lastBlock}: a merge does not wait for a mutation that has its number but is not yet registered.
+   */
+  public long getDataVersion() {
+    return Math.max(firstBlock, mutation);
+  }
+
+  /** Returns the highest number of an insert or a mutation in this part. */
   public long getLastNumber() {
     return Math.max(lastBlock, mutation);
   }

@@ -23,7 +23,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,17 +113,22 @@ class ChangedPlanRetryTest {
 
   /** The table {@code a} changes after its barrier, and before the session that reads {@code b}. */
   @Test
-  void repeatsARunWhoseCopyDiffersFromItsSnapshot() throws SQLException {
+  void repeatsARunWhoseCopyDiffersFromItsSnapshot() {
+    copied.untrackedTables.add("b");
     copied.scanListener = () -> sleepUninterruptibly(Duration.ofMillis(200));
     CopiedBackend.waitForCopies(connection, "SELECT id FROM copied.a");
     copied.newerRowCounts.put("a", 9L);
 
-    assertThat(
-            runSql(
-                connection,
-                "SELECT count(*) FROM (SELECT id FROM copied.a UNION ALL SELECT id FROM copied.b) u"))
-        .containsExactly("19");
-    assertThat(getLastEntry().runCount()).isEqualTo(2);
+    // A run whose read index is late sends a statement instead, and is not repeated.
+    String query =
+        "SELECT count(*) FROM (SELECT id FROM copied.a UNION ALL SELECT id FROM copied.b) u";
+    Set<String> counts = ConcurrentHashMap.newKeySet();
+    waitUntil(
+        () -> {
+          counts.addAll(runSql(connection, query));
+          assertThat(getLastEntry().runCount()).isEqualTo(2);
+        });
+    assertThat(counts).containsExactly("19");
   }
 
   private void addWinningPairs(QueryLog.Entry incumbent, PhysicalPlan winner) {

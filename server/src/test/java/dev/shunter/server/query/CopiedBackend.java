@@ -77,6 +77,9 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
    */
   final Map<String, Long> newerRowCounts = new ConcurrentHashMap<>();
 
+  /** The tables that cannot be copied. */
+  final Set<String> untrackedTables = ConcurrentHashMap.newKeySet();
+
   /** Runs before each scan, and may block. */
   volatile Runnable scanListener = () -> {};
 
@@ -147,8 +150,8 @@ final class CopiedBackend implements ConnectorFactory<MemoryBackend.Keys>, Conne
   }
 
   @Override
-  public ChangeTracking findTracking(Table table) {
-    return ChangeTracking.Coarse.VERSION;
+  public @Nullable ChangeTracking findTracking(Table table) {
+    return untrackedTables.contains(table.name()) ? null : ChangeTracking.Coarse.VERSION;
   }
 
   @Override

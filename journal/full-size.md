@@ -9,6 +9,38 @@ Where the time goes at 128 million rows on separate machines. Add one table afte
 2. With one publisher per backend: do 12 planners serve more than 3, does the engines' work stay the same, and what is the next bottleneck?
 3. After the fixes that those two runs caused: does a cold start survive, is the p99 at 12,000 queries/s under 100 ms, what do copies of 2% reach, and what does a publisher's death cost?
 
+## Commits `b13bb505` and `d4980170`: after the first fixes, on slower hosts
+
+**Three planners held 4,800 queries/s. Twelve were worse than on the first machines, and these runs cannot tell whether the hosts or the code caused that. Copies of 2% failed at 200 queries/s.**
+
+The layout was that of the next section, but the processors had no AVX-512, and with 12 planners the hosts at times withheld 42 to 61% of one planner's cores. At 12,000 queries/s they also withheld 45% of S3's.
+`b13bb505` has parallel loads, upkeep on platform threads and remembered block numbers. `d4980170` adds the admission queue. [Performance](../docs/performance.md#second-set-of-machines) has the rows of both.
+
+`10e923a8` then ran once on the same machines, to separate the two causes. At 1,200 queries/s, straight after its loads at 50 queries/s, it had a p50 of 42 and a p99 of 4,381 ms, and the ramp ended there.
+So the earlier build was no better on these hosts, but no rate above 1,200 was compared.
+
+| Question | 3 planners, 1,200 queries/s | 3 planners, 4,800 | 12 planners, 12,000 |
+|---|---|---|---|
+| Typical request; its limit is about 13 | 24 | 49 | 90 |
+| The fastest 90%: first round; commit | 3.2; 3.7 | 11.9; 11.4 | 24; 25 |
+| Their further wait for read indexes; execution | 13.7; 1.0 | 13.4; 1.2 | Over 42; not listed |
+| The slowest 1% of look-ups | Read indexes 130, of which ClickHouse's 70; pending ranges 44 | ClickHouse's read index 42, the two rounds 34, the CPU's queue 34 | The lake: its queue 1,517, statements 528, pending ranges 317, read index 224; admission 589 |
+| Planners | 23% computing, 13% in the kernel, 62% idle | 66%, 19%, 13% | Not separable from the 28 s in which the last queries drained |
+| Why the last were last | They waited for a publisher | Analysts' queries waited 12 s for the CPU | They waited for a slower machine |
+
+The hard cases, in the order in which to solve them:
+
+1. **A late copy turns into statements, which make it later.** A query waits half its statement's time for a pending range, and then sends the statement. At 6,000 queries/s that took ClickHouse from 41% to 73% busy, and 7% of the queries were refused.
+   At 12,000, S3 sent 204 MB/s. The rule prices one statement, but hundreds of queries decide at once.
+2. **Copies of 2%.** ClickHouse was 99.5% busy at 200 queries/s, with 42 ms of CPU per query of the mix, while the other engines were at least 88% idle. Its costliest statements were look-ups by `shipment_id` over all history.
+   That column is the second of the sort key of `shipments`. Presumably each look-up scans a granule per day; that was not checked. Merging look-ups, or bounding the leading column by a small held map, are the options. `ec65f4c2` was not run with 2%.
+3. **ClickHouse's read index** takes an estimated 20 ms for a query that needs it, and it leads the look-ups' tail on 3 planners.
+   Parts were still reloaded whole four times, each logged as "system.parts no longer lists its source". By their times, all followed the end of a run's load, when the writers restore the data.
+4. **A cold start** still has a backlog of 30 s. Neo4j's 4 million rows took 120 and 145 s to load beside the queries' scans, and MongoDB's 68 and 80 s, against 37 s on the first machines at a low rate.
+5. The rounds of observations take 10 to 25 ms each when planners are over two thirds busy.
+
+`72858fad` came after these runs. It makes a merged part reload at its first mutation, and its effect at this size is not measured.
+
 ## Commit `10e923a8`: 12 planners, and the first shared publisher
 
 **Twelve planners answered 12,000 queries/s without an error, with a third of one PostgreSQL's CPU. The p99 of look-ups and tiles was 164 and 156 ms, against a target of 100. A cold start at 1,200 queries/s collapsed.**

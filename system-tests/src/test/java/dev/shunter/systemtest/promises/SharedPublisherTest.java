@@ -127,12 +127,14 @@ final class SharedPublisherTest {
     for (String planner : PLANNERS) {
       earlierCounts.put(planner, readRows(getConnection(planner), barrierQuery));
     }
-    List<List<String>> publishers = listPublishers(PLANNERS.getFirst());
 
     checkCurrentAnswers(PLANNERS);
 
+    // A role can pass to a planner that has returned after another test.
+    Set<List<String>> publishers = new HashSet<>(lastPublishers);
     for (String planner : PLANNERS) {
       List<List<String>> counts = new ArrayList<>(readRows(getConnection(planner), barrierQuery));
+      publishers.addAll(listPublishers(planner));
       counts.removeAll(earlierCounts.get(planner));
       assertThat(counts)
           .as("the backends whose barriers %s has read", planner)

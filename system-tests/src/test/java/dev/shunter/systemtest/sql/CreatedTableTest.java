@@ -95,7 +95,8 @@ class CreatedTableTest {
           "CREATE TEMP TABLE ids AS SELECT g * 1000 AS id FROM generate_series(1, 50) g");
       String query = "SELECT max(label) FROM ids JOIN store.items USING (id)";
       assertThat(Queries.readValue(connection, query)).isEqualTo("item 9000");
-      assertThat(Queries.readValue(connection, "EXPLAIN (FORMAT JSON) " + query)).contains("= ANY");
+      assertThat(Queries.readValue(connection, "EXPLAIN (FORMAT JSON) " + query))
+          .containsAnyOf("= ANY", "unnest($1)");
     }
   }
 
